@@ -8,6 +8,6 @@
 
 **Fix.** A job whose result is lost counts too. Without `--wait` the repeat still succeeds, so that a `rerun` can follow. Help that cannot be written is an error.
 
-**Test.** `tests/sandboxed/test_wait_succeeds_with_lost_results.py`, and `a_command_whose_answer_cannot_be_written_fails_unless_its_reader_has_left` in `tests/cluster/commands.rs`.
+**Test.** `a_job_that_has_lost_its_result_fails_the_wait` in `src/commands/batch_file.rs`, and `a_command_whose_answer_cannot_be_written_fails_unless_its_reader_has_left` in `tests/cluster/commands.rs`.
 
 **Cost.** None.

@@ -78,3 +78,19 @@ impl BatchFile {
         format!("\n  {}, line {number}: job {:?}: {reason}", self.path, job.name)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_has_lost_its_result_fails_the_wait() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, r#"{"name": "parts", "algorithm": "cc"}"#).unwrap();
+        let job =
+            JobStatus { state: JobState::Done, error: Some("it is lost".into()), ..JobStatus::default() };
+        let batch = Batch { id: job.batch, graph: "g".into(), jobs: vec![job], removed: 0 };
+        let failure = BatchFile::read(file.path()).unwrap().report_failures(&batch).unwrap_err();
+        assert!(failure.to_string().contains("it is lost"), "{failure}");
+    }
+}

@@ -320,12 +320,3 @@ pub struct Estimate {
     #[serde(default)]
     pub usual_limit_bytes: u64,
 }
-
-impl Graph {
-    /// How the new name begins of a snapshot that has had to give up this one. A number follows.
-    pub fn moved_prefix(name: &str) -> String {
-        /// This leaves room for the ending in the longest name that the server takes.
-        const STEM_BYTES: usize = 100;
-        format!("{}-moved-", &name[..name.floor_char_boundary(STEM_BYTES)])
-    }
-}

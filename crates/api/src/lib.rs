@@ -185,6 +185,9 @@ pub trait Service: Send + Sync {
     /// The same with no vertex columns, in blobs that have only the result's own rows, however large its snapshot is.
     async fn cut_manifest(&self, id: JobId) -> Result<Manifest>;
 
+    /// The snapshot that has the rows on which a job ran, if there still is one that `user` may use.
+    async fn graph_of_job(&self, id: JobId, user: Option<&str>) -> Result<Option<Graph>>;
+
     /// A word for this user's download links, which holds until they lose their token or any right. Ask for it before the manifest.
     async fn permit(&self, user: &str) -> Result<String>;
 

@@ -114,8 +114,7 @@ pub fn to_snapshot(view: View, user: Option<&str>, snapshot: &SnapshotRecord) ->
 /// A snapshot that had to give up its name keeps the grants that it had. Its new name, which nobody chose, is matched only
 /// by a grant that spells it out.
 fn matches(pattern: &glob::Pattern, snapshot: &SnapshotRecord) -> bool {
-    let name = &snapshot.graph.name;
-    pattern.matches(snapshot.former_names.first().unwrap_or(name)) || pattern.as_str() == name
+    pattern.matches(snapshot.first_name()) || pattern.as_str() == snapshot.graph.name
 }
 
 /// The rights of `user` to the load that has this name, or else to the snapshot. That is where a batch would run.

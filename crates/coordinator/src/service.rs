@@ -300,6 +300,12 @@ impl Service for Coordinator {
             .await
     }
 
+    async fn graph_of_job(&self, id: JobId, user: Option<&str>) -> Result<Option<Graph>> {
+        self.leadership()?
+            .query_within(|view, _| Ok(snapshots::graph_of_job(view, id, user)), |_| Scope::Snapshots)
+            .await
+    }
+
     async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
         self.change_once(Subject::Removal, |cluster| cluster.remove_graph(name, user)).await
     }

@@ -1,6 +1,6 @@
 //! What clients ask of loads and snapshots. The checks are in [`queries`](crate::queries).
 
-use phantom_api::{Error, ErrorKind, Graph, Result};
+use phantom_api::{Error, ErrorKind, Result};
 use phantom_layout::Mirroring;
 use phantom_protocol::{Awaited, RunId};
 
@@ -20,6 +20,8 @@ impl Cluster {
         if snapshots::load_status(self.view(), request)?.is_some() {
             return Ok(());
         }
+        let for_owner = snapshots::reload_for_owner(self.view(), request, &planned, mirroring);
+        let request = for_owner.as_ref().unwrap_or(request);
         let user = request.load.user.as_deref();
         let asked = Definition::of_plan(&planned, mirroring, user);
         let name = &request.load.name;
@@ -32,7 +34,7 @@ impl Cluster {
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
-        if let Some(user) = &request.load.user {
+        if let Some(user) = user.filter(|_| for_owner.is_none()) {
             users::allow_load(self.view(), user, name, planned.source.bytes())?;
             users::allow_columns(self.view(), user, &planned.source)?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
@@ -72,12 +74,14 @@ impl Cluster {
 
     /// Renames a snapshot whose name goes to a load.
     pub(super) fn move_aside(&mut self, id: RunId) {
+        /// This leaves room for the ending in the longest name that the server takes.
+        const STEM_BYTES: usize = 100;
         let name = &self.tables.snapshots[id].graph.name;
-        let prefix = Graph::moved_prefix(name);
+        let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
         let is_free =
             |name: &String| self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none();
         let renamed =
-            (1..).map(|number| format!("{prefix}{number}")).find(is_free).expect("some name is free");
+            (1..).map(|number| format!("{stem}-moved-{number}")).find(is_free).expect("some name is free");
         tracing::warn!(name, renamed, "a snapshot gives up its name to a load");
         self.tables.snapshots.rename(id, renamed, &mut self.cx);
     }
@@ -144,16 +148,21 @@ impl Cluster {
             return Err(ErrorKind::Conflict.because(reason));
         }
         self.remove_snapshot(id);
+        self.remove_superseded_snapshots();
         Ok(())
     }
 
     /// Only a snapshot that is lost may still have jobs.
-    pub(super) fn remove_snapshot(&mut self, id: RunId) {
+    pub(super) fn drop_layouts_of(&mut self, id: RunId) {
         self.fail_build(
             id,
             "both copies of a shard of its snapshot were lost or down, and the snapshot has been removed",
         );
         self.runs.forget_snapshot(id, self.members.roster(), &mut self.cx);
+    }
+
+    pub(super) fn remove_snapshot(&mut self, id: RunId) {
+        self.drop_layouts_of(id);
         for object in id.all_series().into_iter().filter(|&object| object != id.ids()) {
             self.replication.discard(object, self.members.roster(), &mut self.cx);
         }

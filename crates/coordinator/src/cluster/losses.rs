@@ -8,8 +8,10 @@ use tracing::{info, warn};
 
 use super::Cluster;
 use crate::origin::are_proved_alike;
+use crate::queries::presence::Presence;
 use crate::queries::{losses, reruns, results};
-use crate::tables::records::Departure;
+use crate::tables::Tables;
+use crate::tables::records::{Departure, SnapshotRecord};
 
 impl Cluster {
     /// Forgets nodes that are down. The jobs that waited for them then fail like any whose input is lost. Nothing is
@@ -23,7 +25,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// Removes a snapshot that is lost, now that another has its name. If that was made of the same input, the jobs that
+    /// Gives up a snapshot that is lost, now that another has its name. If that was made of the same input, the jobs that
     /// waited start again on it.
     pub(super) fn replace_lost_snapshot(&mut self, lost: RunId, new: RunId) {
         let [earlier, later] = [lost, new].map(|id| &self.tables.snapshots[id]);
@@ -41,7 +43,10 @@ impl Cluster {
                 self.tables.jobs.move_to(id, &self.tables.snapshots[new].shape, false, &mut self.cx);
             }
             jobs.iter().for_each(|&id| self.enqueue_again(id));
-            self.recompute_results_used_by(jobs, lost);
+            self.tables.snapshots.supersede(lost, new, &mut self.cx);
+            self.drop_layouts_of(lost);
+            self.recompute_used_results_on(new);
+            return self.remove_superseded_snapshots();
         }
         let name = &self.tables.snapshots[lost].graph.name;
         let reason =
@@ -50,13 +55,31 @@ impl Cluster {
         self.remove_snapshot(lost);
     }
 
-    /// Reruns the jobs whose results went with a `lost` snapshot, if these jobs need them, directly or through others.
-    fn recompute_results_used_by(&mut self, mut dependants: Vec<JobId>, lost: RunId) {
+    /// A superseded snapshot may only be away, and a result can be joined only with its own snapshot's columns. So it stays until it
+    /// is gone for good, has no result, or its equal is removed.
+    pub(super) fn remove_superseded_snapshots(&mut self) {
+        let snapshots = &self.tables.snapshots;
+        let is_of_use = |old: &SnapshotRecord| {
+            self.tables.jobs.has_results_on(old.id())
+                && snapshots
+                    .listed()
+                    .any(|new| new.input == old.input && new.first_name() == old.first_name())
+                && self.view().presence_of(old.id()) != Presence::Gone
+        };
+        let useless = snapshots.iter().filter(|it| it.is_superseded && !it.removed && !is_of_use(it));
+        Vec::from_iter(useless.map(SnapshotRecord::id)).into_iter().for_each(|id| self.remove_snapshot(id));
+    }
+
+    /// Reruns on a `new` snapshot the jobs whose results went with its equals, if open jobs need them, directly or through others.
+    fn recompute_used_results_on(&mut self, new: RunId) {
+        let Tables { jobs, snapshots, .. } = &self.tables;
+        let can_run = |job| snapshots.standing_for(job, jobs.batch_of(job)).is_some_and(|it| it.id() == new);
+        let mut dependants = Vec::from_iter(jobs.open().map(|job| job.id));
         let mut needed = BTreeSet::new();
         while let Some(id) = dependants.pop() {
             let used =
                 self.tables.jobs[id].uses.iter().filter_map(|used| self.tables.jobs.job(used.job).ok());
-            let missing = used.filter(|job| job.snapshot == lost && results::is_missing(self.view(), job));
+            let missing = used.filter(|&job| can_run(job) && results::is_missing(self.view(), job));
             dependants.extend(missing.map(|job| job.id).filter(|&id| needed.insert(id)));
         }
         for id in needed {

@@ -265,6 +265,9 @@ impl Cluster {
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.fail_jobs_of_forgotten_loads();
+            if self.members.is_assembled() && self.check(Access::Write).is_ok() {
+                self.remove_superseded_snapshots();
+            }
             self.release_idle_splits();
             self.write_off_lost_origins();
             self.dependants.wake_stranded();

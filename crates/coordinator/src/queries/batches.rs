@@ -39,7 +39,7 @@ pub fn page(view: View, user: Option<&str>, after: JobId) -> BatchPage {
         batch.jobs += 1;
         batch.last_job = job.id;
         batch.resumes += job.resumed_from.len() as u64;
-        batch.last_ended_at = batch.last_ended_at.max(job.end.as_ref().map(|&(at, _)| at));
+        batch.last_ended_at = batch.last_ended_at.max(job.ended_at());
     }
     BatchPage { batches, next: None }
 }

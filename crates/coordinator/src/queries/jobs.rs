@@ -108,11 +108,7 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     let is_same = |job: &JobRecord| {
         let is_on_it = match job.awaits_load {
             true => is_its_load,
-            false => view
-                .tables
-                .snapshots
-                .meant_by(job.snapshot, &submitted.graph)
-                .is_ok_and(|it| it.is_fit_for(job, batch)),
+            false => view.tables.snapshots.standing_for(job, batch).is_some(),
         };
         is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
     };

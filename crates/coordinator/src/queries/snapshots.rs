@@ -20,7 +20,7 @@ use crate::rights::{self, Rights};
 use crate::runs::{Group, Layout, Progress, memory};
 use crate::scheduler::Scheduler;
 use crate::sizing::Stored;
-use crate::source::Request;
+use crate::source::{Planned, Request};
 use crate::tables::Ticket;
 use crate::tables::records::SnapshotRecord;
 use crate::view::View;
@@ -163,6 +163,33 @@ pub fn repeatable<'a>(view: View<'a>, name: &str, user: Option<&str>) -> Option<
     let is_taken_over = user.is_none() && snapshot.graph.user.is_some();
     let is_whole = view.presence_of(snapshot.id()) == Presence::Here;
     (rights.is_all() && is_whole && !is_taken_over).then_some(Holder::Snapshot(snapshot))
+}
+
+/// The operator's request as that of a user, if it would make that user's lost snapshot again. Their jobs can run only on their own.
+pub fn reload_for_owner(
+    view: View,
+    request: &Request,
+    planned: &Planned,
+    mirroring: Mirroring,
+) -> Option<Request> {
+    let lost = view.tables.snapshots.named(&request.load.name).ok()?;
+    let owner = lost.graph.user.as_deref().filter(|_| request.load.user.is_none())?;
+    let has_begun = interrupted::asked_for_by(view, request).is_some_and(|load| load.user == lost.graph.user);
+    let asked = Definition::of_plan(planned, mirroring, Some(owner));
+    Definition::of_snapshot(lost)
+        .check_is_same(&asked)
+        .ok()
+        .filter(|()| has_begun || view.is_lost(lost.id()))?;
+    let mut request = request.clone();
+    request.load.user = Some(owner.into());
+    Some(request)
+}
+
+/// What `user` is told of the snapshot that has the rows on which a job ran.
+pub fn graph_of_job(view: View, id: JobId, user: Option<&str>) -> Option<Graph> {
+    let job = view.tables.jobs.job(id).ok()?;
+    let snapshot = view.tables.snapshots.standing_for(job, view.tables.jobs.batch_of(job))?;
+    rights::to_snapshot(view, user, snapshot).map(|_| graph(view, snapshot, user))
 }
 
 /// Refuses a new load whose name is taken. What it has `asked` for is known only once its input has been surveyed.

@@ -53,7 +53,9 @@ pub fn allow_load(view: View, user: &str, name: &str, bytes: u64) -> Result<()> 
 fn is_being_replaced(view: View, snapshot: &SnapshotRecord, asked_for: Option<&str>) -> bool {
     let Graph { name, user, .. } = &snapshot.graph;
     !snapshot.removed
-        && (asked_for == Some(name) || view.loads.named(name).is_some_and(|load| load.user == *user))
+        && (snapshot.is_superseded
+            || asked_for == Some(name)
+            || view.loads.named(name).is_some_and(|load| load.user == *user))
 }
 
 /// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other

@@ -318,10 +318,11 @@ impl Jobs {
             };
             match (job.former.take(), failure) {
                 (Some(former), Some(reason)) => {
+                    let answered_at = former.ended_at();
                     // By the new time a repeated request knows that it has been rerun.
                     let end = former.end.map(|(_, done)| (now, done));
                     let failed_rerun = Some(reason.to_owned());
-                    *job = JobRecord { end, failed_rerun, line: job.line.clone(), ..*former };
+                    *job = JobRecord { end, failed_rerun, answered_at, line: job.line.clone(), ..*former };
                 }
                 (former, _) => {
                     job.end = Some((now, end));

@@ -8,7 +8,7 @@ use phantom_api::{ErrorKind, Result};
 use phantom_format::columns::Kind;
 use phantom_protocol::RunId;
 
-use super::records::{Record, SnapshotRecord};
+use super::records::{BatchRecord, JobRecord, Record, SnapshotRecord};
 use crate::context::Context;
 
 pub struct Snapshots {
@@ -49,9 +49,9 @@ impl Snapshots {
         self.records.values()
     }
 
-    /// Those that have not been removed, oldest first.
+    /// Those that have been neither removed nor superseded, oldest first.
     pub fn listed(&self) -> impl DoubleEndedIterator<Item = &SnapshotRecord> {
-        self.iter().filter(|snapshot| !snapshot.removed)
+        self.iter().filter(|snapshot| !snapshot.removed && !snapshot.is_superseded)
     }
 
     /// The snapshot that has this name now. Two can have it if one was set aside for a while; the newer counts.
@@ -68,7 +68,26 @@ impl Snapshots {
 
     /// The snapshot that a job on the snapshot `id` means by `name`.
     pub fn meant_by(&self, id: RunId, name: &str) -> Result<&SnapshotRecord> {
-        self.once_named(name).find(|snapshot| snapshot.id() == id).map_or_else(|| self.named(name), Ok)
+        self.named(self.records.get(&id).map_or(name, |own| &own.graph.name))
+    }
+
+    /// The snapshot that a `job` of this `batch` ran on, or the equal that has taken its place without anyone removing it.
+    pub fn standing_for(&self, job: &JobRecord, batch: &BatchRecord) -> Option<&SnapshotRecord> {
+        let was_removed =
+            self.records.get(&job.snapshot).is_some_and(|own| own.removed && !own.is_superseded);
+        self.meant_by(job.snapshot, &batch.graph).ok().filter(|it| !was_removed && it.is_fit_for(job, batch))
+    }
+
+    /// Puts a `new` snapshot in the place of an `old` one of the same input, with the grants of its former names.
+    pub fn supersede(&mut self, old: RunId, new: RunId, cx: &mut Context) {
+        let record = self.records.get_mut(&old).expect("the snapshot exists");
+        record.is_superseded = true;
+        cx.write(record.put());
+        let former_names = record.former_names.clone();
+        if let Some(record) = self.records.get_mut(&new).filter(|_| !former_names.is_empty()) {
+            record.former_names = former_names;
+            cx.write(record.put());
+        }
     }
 
     pub fn rename(&mut self, id: RunId, name: String, cx: &mut Context) {

@@ -320,6 +320,7 @@ impl Load {
             graph,
             former_names: Vec::new(),
             removed: false,
+            is_superseded: false,
             links: summary.shards.iter().map(|shard| shard.links).collect(),
             id_bytes: summary.shards.iter().map(|shard| shard.id_bytes).max().unwrap_or(0),
             first_layout: None,

@@ -134,13 +134,7 @@ impl<'a> Tracer<'a> {
 
     /// The snapshot that the job ran on, and no later one of its name.
     async fn snapshot(&self) -> Result<Graph> {
-        let loaded_at = self.job.snapshot.as_ref().and_then(|snapshot| snapshot.loaded_at);
-        let is_its_own = |graph: &Graph| {
-            let may_have_moved =
-                loaded_at.is_some() && graph.name.starts_with(&Graph::moved_prefix(&self.job.graph));
-            graph.loaded_at == loaded_at && (graph.name == self.job.graph || may_have_moved)
-        };
-        self.service.graphs(self.user).await?.into_iter().find(is_its_own).ok_or_else(|| {
+        self.service.graph_of_job(self.job.id, self.user).await?.ok_or_else(|| {
             ErrorKind::NotFound.because(
                 "the snapshot that the job ran on has been removed, and its rows with it, or you have no grant of it; \
                  run the job again on a snapshot that you may use",

@@ -170,6 +170,11 @@ fn unused<T>() -> Result<T> {
 
 #[async_trait]
 impl Service for Night {
+    async fn graph_of_job(&self, id: JobId, user: Option<&str>) -> Result<Option<Graph>> {
+        let name = self.job(id).await?.graph;
+        Ok(self.graphs(user).await?.into_iter().find(|graph| graph.name == name))
+    }
+
     async fn permit(&self, user: &str) -> Result<String> {
         Ok(user.into())
     }

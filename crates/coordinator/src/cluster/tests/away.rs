@@ -68,6 +68,8 @@ fn a_rerun_that_gives_no_result_leaves_the_job_its_former_one() {
         rig.hand_over();
         rig.wait(30);
         assert_eq!(rig.job(1).error, None);
+        let summaries = crate::queries::batches::page(rig.cluster.view(), None, JobId(0));
+        assert_eq!(summaries.batches[0].last_ended_at, first_end);
         rig.cluster.manifest(JobId(1), &["core"], &[]).unwrap();
         rig.cluster.job_report(JobId(1)).unwrap();
     }
@@ -260,4 +262,54 @@ fn a_load_that_has_taken_a_lost_snapshots_name_ends_although_that_returns() {
     rig.ask_for_load(&other).expect("the accepted load has failed");
     let names = Vec::from_iter(rig.cluster.tables.snapshots.listed().map(|snapshot| &snapshot.graph.name));
     assert_eq!(names, ["g-moved-1", "g"]);
+}
+
+#[test]
+fn a_snapshot_that_was_loaded_again_while_it_was_away_keeps_its_columns_for_its_results() {
+    let removals: [fn(&mut Cluster) -> api::Result<()>; 2] =
+        [|it| it.remove_job(JobId(1)), |it| it.remove_graph("g", None)];
+    for remove in removals {
+        let mut rig = Rig::new(6, None);
+        rig.submit(vec![lone(0, "a")]);
+        rig.finish();
+        let old = rig.cluster.tables.jobs[JobId(1)].snapshot;
+        rig.switch_partners_off();
+        rig.load("second");
+        rig.switch_partners_on();
+        assert_eq!(rig.cluster.graphs().len(), 1);
+        crate::queries::results::stored(rig.cluster.view(), JobId(1), &[], &["risk".into()], None).unwrap();
+        assert!(crate::queries::snapshots::graph_of_job(rig.cluster.view(), JobId(1), None).is_some());
+        rig.act(remove).unwrap();
+        rig.wait(2);
+        assert!(!rig.disks.iter().flat_map(BTreeMap::keys).any(|(object, _)| *object == old.body()));
+    }
+}
+
+#[test]
+fn the_operators_reload_of_a_users_lost_snapshot_runs_her_jobs() {
+    let mut rig = Rig::new(6, None);
+    rig.begin(&load_request("hers", "h", 1000, Some("ann"))).unwrap();
+    let submission =
+        Submission { graph: "h".into(), user: Some("ann".into()), ..rig.submission(vec![lone(0, "ann")]) };
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    rig.switch_partners_off();
+    rig.ask_for_load(&load_request("again", "h", 1000, None)).unwrap();
+    assert_eq!(rig.running(), [1]);
+}
+
+#[test]
+fn a_reload_reruns_the_lost_result_that_a_job_on_another_snapshot_uses() {
+    let mut rig = Rig::new(6, None);
+    rig.submit(vec![json!({"name": "monday", "algorithm": "cc"})]);
+    rig.finish();
+    rig.begin(&load_request("tuesday", "h", 2000, None)).unwrap();
+    rig.switch_partners_off();
+    rig.submit_to(
+        "h",
+        vec![json!({"name": "tuesday", "algorithm": "cc", "uses": {"m": 1}, "where": "m.component > 0"})],
+        0,
+    );
+    rig.load("second");
+    rig.wait(1);
+    assert_eq!(rig.running(), [1]);
 }

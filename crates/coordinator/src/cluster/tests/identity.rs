@@ -34,7 +34,9 @@ fn a_snapshot_that_comes_back_during_the_load_of_its_replacement_stays() {
     rig.loads_hang = false;
     rig.kill(3);
     rig.wait(1);
-    assert_eq!(rig.cluster.load_status(&request).unwrap_err().kind, Conflict);
+    assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Done { .. }))));
+    let graphs = Vec::from_iter(rig.cluster.graphs().into_iter().map(|graph| (graph.name, graph.lost)));
+    assert_eq!(graphs, [("g-moved-1".into(), false), ("g".into(), false)]);
     assert!(rig.cluster.load_status(&load_request("first", "g", 1000, None)).unwrap().is_some());
 }
 
@@ -62,7 +64,7 @@ fn a_batch_runs_on_another_users_snapshot_only_if_it_names_that_user() {
                 graph: graph.into(),
                 user: user.map(String::from),
                 loaded_by: loaded_by.map(String::from),
-                ..rig.submission(vec![lone(0, "eve")])
+                ..rig.submission(vec![lone(0, user.unwrap_or("eve"))])
             };
             rig.act(|cluster| cluster.submit(submission)).map(drop).map_err(|error| error.kind)
         };

@@ -11,7 +11,7 @@ fn listed(rig: &Rig) -> usize {
 #[test]
 fn a_load_is_listed_and_can_be_ended_before_its_client_asks_the_next_leader() {
     for end in [Cluster::cancel_load, Cluster::remove_graph] {
-        let [request, follower] = ["first", "follower"].map(|key| load_request(key, "h", 1000, None));
+        let [request, follower] = ["own", "follower"].map(|key| load_request(key, "h", 1000, None));
         let mut rig = Rig::awaiting(&request);
         rig.ask_for_load(&follower).unwrap();
         rig.hand_over();
@@ -44,7 +44,7 @@ fn a_batch_goes_with_its_load_if_the_input_has_grown_but_not_if_it_has_other_ids
 #[test]
 fn a_load_ends_if_its_client_is_refused_or_stays_away() {
     for is_refused in [true, false] {
-        let request = load_request("first", "h", 1000, None);
+        let request = load_request("own", "h", 1000, None);
         let mut rig = Rig::awaiting(&request);
         rig.hand_over();
         match is_refused {

@@ -123,6 +123,9 @@ pub struct JobRecord {
     /// Why its last rerun gave no result, so that it has its former one again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_rerun: Option<String>,
+    /// When it got that result, which is then earlier than its `end`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answered_at: Option<u64>,
 }
 
 /// Another job whose result a job reads. Its user was allowed to when the job was submitted.
@@ -134,6 +137,13 @@ pub struct Use {
 }
 
 impl JobRecord {
+    /// When it ended, leaving aside the reruns that gave no result.
+    pub fn ended_at(&self) -> Option<u64> {
+        self.end
+            .as_ref()
+            .map(|&(at, _)| self.answered_at.filter(|_| self.failed_rerun.is_some()).unwrap_or(at))
+    }
+
     /// A job that has not started.
     pub fn new(id: JobId, batch: BatchId, snapshot: RunId, line: JobLine, uses: Vec<Use>) -> Self {
         Self {
@@ -157,6 +167,7 @@ impl JobRecord {
             uptime_at_end: 0,
             former: None,
             failed_rerun: None,
+            answered_at: None,
         }
     }
 

@@ -32,6 +32,9 @@ pub struct SnapshotRecord {
     pub former_names: Vec<String>,
     /// Only its ids are left, for the results that need them.
     pub removed: bool,
+    /// A load of the same input has taken its place. It is not listed, and stays only for the columns beside its results.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseded: bool,
     /// By shard, how many linked pairs of vertices have an end in it. Earlier builds did not write this.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<u64>,
@@ -69,6 +72,11 @@ pub struct SplitsRecord {
 impl SnapshotRecord {
     pub fn id(&self) -> RunId {
         self.shape.id
+    }
+
+    /// The name under which it was loaded.
+    pub fn first_name(&self) -> &str {
+        self.former_names.first().unwrap_or(&self.graph.name)
     }
 
     /// The series that its shards are stored as, each with the number of pieces in every shard.
