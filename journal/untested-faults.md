@@ -24,10 +24,8 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Access and quotas
 
-- Any user can load a closed column from a `--load-root`.
-- A refused load shows that another user's snapshot has that name. Whoever can write in an export root can take another's folder.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
-- Scratch files of reshaped columns count in no quota. The default quota counts room that only one rack has.
+- Scratch files of reshaped columns count in no quota, and may take half of a disk's room. The default quota counts room that only one rack has.
 
 ## Input
 
@@ -44,7 +42,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - `submit --out` that is killed just after its batch was accepted leaves the earlier tables under their names. One that is still running can fill a folder that a later batch's failed job has left empty.
 - One UUID in two cases counts as two where an aggregate compares an edge's ends. A column with a comma in its name cannot be given to `--with`.
 - The bounds of `leiden`, and of PageRank with [random rounding](random-rounding.md), are likely and not certain.
-- Some messages mislead: `--path-to` after a `revoke`, and a withheld snapshot that is called lost.
+- A withheld snapshot is `lost` in the API.
 
 ## Progress and memory
 

@@ -6,7 +6,7 @@
 
 **Cause.** `repeated_batch` in `queries/jobs.rs`, and the lookup of properties, want the very snapshot. A rerun accepts its equal.
 
-**Fix.** A repeat and a rerun both ask `SnapshotRecord::is_fit_for`. `result --with` of the earlier jobs is still refused, as after any removal of a snapshot: the new one may order its vertices otherwise.
+**Fix.** A repeat and a rerun both ask `SnapshotRecord::is_fit_for`. The old snapshot [stays for `--with`](repeated-load-in-outage-strips-results.md).
 
 **Test.** `a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot` in `crates/coordinator/src/cluster/tests/away.rs`.
 

@@ -60,7 +60,9 @@ class Batch(Mapping[str, Job]):
             status._raise_if_unsuccessful()
         if removed := self._jobs.keys() - {status.name for status in statuses}:
             raise NotFound(f"job {min(removed)!r} of batch {self.id} has been removed")
-        if self._is_looked_up and any(it["id"] == self.id and it["removed"] for it in self._command("batches")):
+        if self._is_looked_up and any(
+            it["id"] == self.id and it["removed"] for it in self._command("batches")
+        ):
             raise NotFound(f"some jobs of batch {self.id} have been removed")
         return self
 

@@ -95,7 +95,14 @@ class Graph(Algorithms):
         if not listed:
             raise InvalidInput("give at least one id")
         self._raise_if_replaced()
-        rows = self._command("edges", self.name, edge_where=edge_where, limit=limit, loaded_by=self._loaded_by, **{flag: listed})
+        rows = self._command(
+            "edges",
+            self.name,
+            edge_where=edge_where,
+            limit=limit,
+            loaded_by=self._loaded_by,
+            **{flag: listed},
+        )
         id_kind = "text" if isinstance(rows[0]["src"] if rows else listed[0], str) else "integer"
         return _tables.from_json(rows, {"src": id_kind, "dst": id_kind, **self.edge_columns})
 

@@ -2,7 +2,6 @@
 
 import json
 
-
 from .rigs import Cluster, wait_for
 from .rigs.additions import add_node
 

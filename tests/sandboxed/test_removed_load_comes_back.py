@@ -2,7 +2,6 @@
 
 import signal
 
-
 from .rigs import Cluster, wait_for
 
 

@@ -174,7 +174,10 @@ impl Cluster {
     /// Deletes what is left of a removed snapshot, if no result needs it.
     pub(super) fn release_ids(&mut self, id: RunId) {
         let is_needed = self.tables.jobs.has_results_on(id) || self.tables.set_aside.may_refer_to(id);
-        if self.tables.snapshots[id].removed && !is_needed {
+        let snapshot = &self.tables.snapshots[id];
+        if snapshot.is_superseded && !snapshot.removed && !is_needed {
+            self.remove_snapshot(id);
+        } else if snapshot.removed && !is_needed {
             self.tables.snapshots.delete(id, &mut self.cx);
             if self.tables.root.may_have_forgotten(id.ids()) {
                 // Results that only a newer backup lists may need them. They go with those results.

@@ -1,0 +1,13 @@
+# The operator's reload of a user's lost snapshot left her jobs waiting
+
+**State:** mended. **Found by** an independent check of clients' requests against the promises.
+
+**How it showed.** The load succeeded, and the lost snapshot was renamed with its jobs. After she had loaded it under that name, `rerun` found no snapshot.
+
+**Cause.** The operator always took the name from a user. A rerun looked under the name that its batch had given.
+
+**Fix.** A load of the operator's that would make a user's lost snapshot again is made for that user. A job means whichever snapshot has the present name of its own, and a reload keeps the former names.
+
+**Test.** `the_operators_reload_of_a_users_lost_snapshot_runs_her_jobs` in `crates/coordinator/src/cluster/tests/away.rs`.
+
+**Cost.** The operator who wants such a name for the same input must remove the lost snapshot first.
