@@ -41,7 +41,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - A download to S3 fails above 105 GB.
 - `submit --out` that is killed just after its batch was accepted leaves the earlier tables under their names. One that is still running can fill a folder that a later batch's failed job has left empty.
 - One UUID in two cases counts as two where an aggregate compares an edge's ends. A column with a comma in its name cannot be given to `--with`.
-- The bounds of `leiden`, and of PageRank with [random rounding](random-rounding.md), are likely and not certain.
+- The bound of `leiden` is likely and not certain.
 - A withheld snapshot is `lost` in the API.
 
 ## Progress and memory
