@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
 use phantom_transport::{Network, Receiver, Sender};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
@@ -78,10 +78,23 @@ pub async fn serve(
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };
     leadership.act(|cluster| cluster.hello(session, *hello));
     drop(greeting);
+    // A node asks about only a few links at a time.
+    let (ask, mut asked) = mpsc::unbounded_channel();
+    let vouch = async {
+        let mut permits = Vec::new();
+        // A leader that has been deposed would not know of its successor's revocations.
+        while asked.recv_many(&mut permits, usize::MAX).await > 0 && leadership.confirm().await.is_ok() {
+            leadership.act(|cluster| cluster.vouch(session, permits.drain(..)));
+        }
+        std::future::pending().await
+    };
     let listen = async {
         let note_life = || leadership.act(|cluster| cluster.hear_part(session));
         while let Some(report) = receive(&mut reports, silence, heartbeat(timeout), note_life).await {
-            leadership.hear(session, report);
+            match report {
+                Report::Permit(permit) => ask.send(permit).expect("it is heard as long as the session"),
+                report => leadership.hear(session, report),
+            }
         }
     };
     tokio::select! {
@@ -89,6 +102,7 @@ pub async fn serve(
         () = leadership.closed() => return,
         () = send => {}
         () = listen => {}
+        () = vouch => {}
     }
     leadership.act(|cluster| cluster.goodbye(session));
 }
