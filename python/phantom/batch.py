@@ -13,9 +13,9 @@ import pyarrow.parquet as pq
 
 from . import _html, _tables
 from ._command import Command, StrPath
-from .errors import Conflict, InvalidInput, JobFailed, NotFound
+from .errors import Conflict, InvalidInput, JobFailed, NotFound, NotInBatch
 from .jobs import Job, JobStatus, _poll, _statuses
-from .options import listed
+from .options import column_list, listed
 
 if TYPE_CHECKING:
     import pandas
@@ -38,6 +38,8 @@ class Batch(Mapping[str, Job]):
         return _html.table(map(_html.summary, self.status()), f"Batch {self.id}")
 
     def __getitem__(self, name: str) -> Job:
+        if not isinstance(name, str) or name not in self._jobs:
+            raise NotInBatch(f"batch {self.id} has no job named {name!r}")
         return self._jobs[name]
 
     def __iter__(self) -> Iterator[str]:
@@ -114,7 +116,9 @@ class Batch(Mapping[str, Job]):
         with contextlib.suppress(JobFailed):
             self.wait()
         try:
-            self._command("result", batch=self.id, out=out, replace=replace, **{"with": listed(with_columns)})
+            self._command(
+                "result", batch=self.id, out=out, replace=replace, **{"with": column_list(with_columns)}
+            )
         except Conflict:
             # This says which job has no result, and why.
             self.wait()
@@ -139,7 +143,7 @@ class Batch(Mapping[str, Job]):
             to=to,
             join=join,
             replace=replace,
-            **{"with": listed(with_columns)},
+            **{"with": column_list(with_columns)},
         )
 
     def cancel(self) -> None:

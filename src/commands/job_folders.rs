@@ -7,8 +7,9 @@ use std::path::Path;
 
 use anyhow::Result;
 use futures::{StreamExt, stream};
-use phantom_api::{JobStatus, RowsRequest};
+use phantom_api::{JobState, JobStatus, RowsRequest};
 use phantom_format::jobs::check_name;
+use phantom_publish::awaited;
 use phantom_publish::output::{self, Origin, Publisher};
 
 use super::batch_file::has_no_result;
@@ -38,18 +39,43 @@ impl JobFolders<'_> {
     /// Fails if the `rows` of none of these `jobs` may be saved. Any other obstacle fails only its own job.
     pub async fn prepare_for(self, jobs: &[JobStatus], rows: &RowsRequest) -> Result<()> {
         in_folder(self.parent, output::create_parent).await?;
+        let may_have_a_result = !jobs.iter().all(has_no_result);
         let check = async |job: &JobStatus| {
             let publisher = self.replace.publisher(job, rows);
-            let may_have_a_result = !has_no_result(job);
             let check = move |folder: &str| output::check_for_batch(folder, publisher, may_have_a_result);
             in_folder(&self.parent.join(&job.name), check).await
         };
         all(jobs.iter().filter(|job| check_name(&job.name).is_ok()).map(check)).await.into_iter().collect()
     }
 
-    /// Sets aside the earlier table under each job's name.
-    pub async fn empty(self, jobs: &[JobStatus], console: &Console) {
+    /// Sets aside the earlier table under each job's name, and leaves word that the job is awaited. A batch that `may_be_old` is
+    /// first checked against later ones.
+    pub async fn empty(self, jobs: &[JobStatus], may_be_old: bool, console: &Console) -> Result<()> {
+        let held = HeldSignals::begin();
+        if may_be_old {
+            self.prepare_for(jobs, &RowsRequest::default()).await?;
+        }
         self.set_aside(jobs.iter().map(|job| (job.name.as_str(), self.publisher(job))), console).await;
+        drop(held);
+        self.note(jobs, |folder, table, _| awaited::begin(folder, table)).await
+    }
+
+    /// Takes that word back.
+    pub async fn stop_awaiting(self, jobs: &[JobStatus]) -> Result<()> {
+        self.note(jobs, |folder, table, state| awaited::end(folder, table, state == JobState::Done)).await
+    }
+
+    async fn note(
+        self,
+        jobs: &[JobStatus],
+        call: fn(&str, Origin, JobState) -> Result<(), phantom_tables::Error>,
+    ) -> Result<()> {
+        let note = async |job: &JobStatus| {
+            let table = self.publisher(job).table;
+            let state = job.state;
+            in_folder(&self.parent.join(&job.name), move |folder| call(folder, table, state)).await
+        };
+        all(jobs.iter().filter(|job| check_name(&job.name).is_ok()).map(note)).await.into_iter().collect()
     }
 
     /// Returns the names whose tables it has set aside. A table that cannot be moved stays until its job has ended.
@@ -58,7 +84,6 @@ impl JobFolders<'_> {
         publishers: impl Iterator<Item = (&'n str, Publisher)>,
         console: &Console,
     ) -> Vec<&'n str> {
-        let _held = HeldSignals::begin();
         let set_aside = async |(name, publisher)| match in_folder(&self.parent.join(name), move |folder| {
             output::set_aside(folder, publisher)
         })
@@ -81,7 +106,9 @@ impl JobFolders<'_> {
         names: impl Iterator<Item = &str>,
         console: &Console,
     ) -> Result<T> {
+        let held = HeldSignals::begin();
         let moved = self.set_aside(names.map(|name| (name, self.next_publisher())), console).await;
+        drop(held);
         accepted.await.inspect_err(|_| {
             for name in moved {
                 let aside = output::aside(&self.parent.join(name).to_string_lossy());

@@ -175,6 +175,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         null: nulls,
         allow_empty,
         allow_unmatched,
+        allow_unmarked,
         roots,
     } = files;
     let types = types.into_iter().map(|(column, kind)| match kind.parse() {
@@ -208,6 +209,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         text: TextOptions { header, delimiter, comment, quote, escape, nulls },
         allow_empty,
         allow_unmatched,
+        allow_unmarked,
         roots,
         wants_contents: false,
     })
