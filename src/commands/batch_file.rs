@@ -31,6 +31,11 @@ pub fn has_no_result(job: &JobStatus) -> bool {
     matches!(job.state, JobState::Failed | JobState::Cancelled)
 }
 
+/// The same, or that it has lost its result.
+pub fn is_unsuccessful(job: &JobStatus) -> bool {
+    has_no_result(job) || (job.state == JobState::Done && job.error.is_some())
+}
+
 impl BatchFile {
     pub fn read(path: &Path) -> Result<Self> {
         let text = read(path)?;
@@ -56,7 +61,7 @@ impl BatchFile {
 
     /// Fails, naming the file, the line and the job, if any job has failed or was cancelled.
     pub fn report_failures(&self, batch: &Batch) -> Result<()> {
-        let failed: Vec<_> = batch.jobs.iter().filter(|job| has_no_result(job)).collect();
+        let failed: Vec<_> = batch.jobs.iter().filter(|job| is_unsuccessful(job)).collect();
         if failed.is_empty() {
             return Ok(());
         }
@@ -71,5 +76,21 @@ impl BatchFile {
         let number = self.lines.iter().find(|line| line.name == job.name).map_or(0, |line| line.number);
         let reason = job.error.clone().unwrap_or_else(|| job.state.to_string());
         format!("\n  {}, line {number}: job {:?}: {reason}", self.path, job.name)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_job_that_has_lost_its_result_fails_the_wait() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, r#"{"name": "parts", "algorithm": "cc"}"#).unwrap();
+        let job =
+            JobStatus { state: JobState::Done, error: Some("it is lost".into()), ..JobStatus::default() };
+        let batch = Batch { id: job.batch, graph: "g".into(), jobs: vec![job], removed: 0 };
+        let failure = BatchFile::read(file.path()).unwrap().report_failures(&batch).unwrap_err();
+        assert!(failure.to_string().contains("it is lost"), "{failure}");
     }
 }

@@ -57,8 +57,6 @@ pub(super) struct Node {
 pub(super) struct Session {
     pub id: SessionId,
     pub address: Address,
-    /// Tells it from another node that has the same name by default.
-    pub spare_name: Option<String>,
     /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
     /// Since when its disk has failed to read some of its copies, if it does.
@@ -121,13 +119,12 @@ impl Node {
     pub fn connect(&mut self, id: SessionId, hello: &NodeHello, now: Duration) {
         let penalty = self.interruptions.checked_sub(INTERRUPTIONS).map_or(Duration::ZERO, quarantine);
         self.memory = Usage::default();
-        self.disk = DiskState::Answering;
+        self.disk = if hello.is_disk_hung { DiskState::Hung } else { DiskState::Answering };
         self.hung_call_at = None;
         self.is_written_off = false;
         self.session = Some(Session {
             id,
             address: hello.address.clone(),
-            spare_name: hello.spare_name.clone(),
             threads: hello.threads,
             withholds_since: hello.stock.is_withholding.then_some(now),
             is_endangered: hello.stock.is_endangered,

@@ -29,7 +29,7 @@ const SECONDS_TO_FORGET_ONE: u32 = 10;
 /// What shunning one node would undo.
 #[derive(Default)]
 pub struct Stake {
-    /// The attempts that would be stopped.
+    /// The attempts that would be stopped, or would store their work again.
     pub runs: BTreeSet<RunId>,
     /// For how long they have worked without saving.
     pub unsaved: Duration,
@@ -121,6 +121,12 @@ impl Membership {
     pub fn forget_forfeits(&mut self, passed: Duration) {
         let forgotten = passed / SECONDS_TO_FORGET_ONE;
         self.patience_with_slow_nodes = self.patience_with_slow_nodes.saturating_sub(forgotten);
+    }
+
+    /// Has the nodes stretch their timeouts if links are congested, as they do anyway while the cluster is strained.
+    pub fn order_patience(&self, is_congested: bool, cx: &mut Context) {
+        let is_needed = is_congested || self.detector.is_strained();
+        self.roster.sessions().for_each(|session| cx.send(session, Order::Strained(is_needed)));
     }
 
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.

@@ -170,6 +170,15 @@ fn unused<T>() -> Result<T> {
 
 #[async_trait]
 impl Service for Night {
+    async fn graph_of_job(&self, id: JobId, user: Option<&str>) -> Result<Option<Graph>> {
+        let name = self.job(id).await?.graph;
+        Ok(self.graphs(user).await?.into_iter().find(|graph| graph.name == name))
+    }
+
+    async fn permit(&self, user: &str) -> Result<String> {
+        Ok(user.into())
+    }
+
     fn for_command(self: Arc<Self>, _: phantom_api::Command) -> Arc<dyn Service> {
         self
     }
@@ -206,7 +215,7 @@ impl Service for Night {
         Ok(Quota::default())
     }
 
-    async fn quotas(&self) -> Result<Vec<Quota>> {
+    async fn quotas(&self, _: Option<&str>) -> Result<Vec<Quota>> {
         Ok(vec![Quota::default()])
     }
 

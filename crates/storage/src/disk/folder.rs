@@ -168,26 +168,22 @@ impl File for RealFile {
     /// time, since the disk is busy while it runs.
     #[cfg(target_os = "linux")]
     fn start_write_back(&self) {
-        static THREAD: parking_lot::Mutex<Option<std::thread::JoinHandle<()>>> =
-            parking_lot::Mutex::new(None);
-        let mut thread = THREAD.lock();
-        if thread.as_ref().is_some_and(|thread| !thread.is_finished()) {
-            return;
-        }
-        drop(thread.take().map(std::thread::JoinHandle::join));
-        let file = self.0.clone();
-        let size = |file: &fs::File| file.metadata().map_or(0, |metadata| metadata.len());
-        let catch_up = move || {
-            let mut started = 0;
-            while started < size(&file) {
-                started = size(&file);
+        use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+        static IS_UNDER_WAY: AtomicBool = AtomicBool::new(false);
+        fn catch_up(file: Arc<fs::File>) {
+            let size = |file: &fs::File| file.metadata().map_or(0, |metadata| metadata.len());
+            phantom_runtime::background::run(move || {
+                let started = size(&file);
                 // SAFETY: the call takes no pointer, and `file` keeps the descriptor open. Without a
                 // WAIT flag it does not consume a write error, so the fsync still reports any.
                 unsafe { libc::sync_file_range(file.as_raw_fd(), 0, 0, libc::SYNC_FILE_RANGE_WRITE) };
-            }
-        };
-        // Without the thread the fsync merely has more to do.
-        *thread = std::thread::Builder::new().name("write-back".into()).spawn(catch_up).ok();
+                // The next call waits its turn, so the log is written in between.
+                if started < size(&file) { catch_up(file) } else { IS_UNDER_WAY.store(false, Relaxed) }
+            });
+        }
+        if !IS_UNDER_WAY.swap(true, Relaxed) {
+            catch_up(self.0.clone());
+        }
     }
 
     fn sync(&self) -> io::Result<()> {
