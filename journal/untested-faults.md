@@ -29,7 +29,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Results
 
-- Where S3 cannot abort an upload, or a download is over 5 GB, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
+- Where S3 cannot abort an upload, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - The bound of `leiden` is likely and not certain.
 - A withheld snapshot is `lost` in the API.
 

@@ -52,7 +52,7 @@ def to_arrow(data: Any) -> pa.Table:
             table = pa.table({name: _exact_column(values) for name, values in data.items()})
         else:
             table = data.to_arrow() if hasattr(data, "to_arrow") else pa.table(data)
-    except (TypeError, ValueError, OverflowError) as error:
+    except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
         raise InvalidInput(f"cannot read a {type(data).__name__} as a table: {error}") from error
     return table
 
@@ -65,6 +65,9 @@ def _exact_column(values: Any) -> Any:
     # pandas' missing time passes for a `datetime`, and is the year 1 to Arrow.
     if "pandas" in sys.modules and type(missing := sys.modules["pandas"].NaT) in types:
         return _exact_column([None if it is missing else it for it in values])
+    # Arrow drops the fraction of such a float among integers.
+    if "numpy" in sys.modules and (half := sys.modules["numpy"].float16) in types and len(types) > 1:
+        return [float(it) if type(it) is half else it for it in values]
     if any(issubclass(it, datetime) for it in types):
         values = [datetime.combine(it, time()) if type(it) is date else it for it in values]
         if any(getattr(it, "nanosecond", 0) > 0 for it in values):

@@ -220,3 +220,13 @@ def test_a_cycle_may_pass_through_any_time(cluster, name, of_type, day, infinity
     graph = cluster.load(name, {"src": [1, 2, 3, 4], "dst": [2, 3, 4, 1], "ts": times}, edge_columns="ts")
     assert graph.cycles(4, sources=[1], time="ts").to_arrow(path_to=1)["ts"].combine_chunks() == times
     assert {row["ts"] for row in cluster._command("edges", name, at=1)} == {"-infinity", "infinity"}
+
+
+def test_a_column_of_mixed_objects_is_exact_or_refused(cluster, name):
+    def edges(*values):
+        return pd.DataFrame({"src": [1, 2], "dst": [2, 3], "x": pd.Series(values, dtype=object)})
+
+    graph = cluster.load(name, edges(np.float16(0.5), 3), edge_columns="x")
+    assert graph.edges_at([2]).sort_by("src")["x"].to_pylist() == [0.5, 3]
+    with pytest.raises(phantom.InvalidInput):
+        cluster.load(f"{name}-2", edges(pd.Timestamp(0).to_pydatetime(), np.datetime64(1, "ns")))

@@ -141,6 +141,9 @@ def test_a_table_that_is_named_in_two_ways_is_read_once(
     paths = [path.removeprefix("file://") for path in [table.location(), table.metadata_location]]
     (tmp_path / "graph.toml").write_text(f"[[edges]]\npath = {json.dumps(paths)}")
     assert cluster.load(uuid.uuid4().hex, spec=tmp_path / "graph.toml").repeated_edges == 0
+    table.update_schema().rename_column("src", "dst").rename_column("dst", "src").commit()
+    with pytest.raises(phantom.InvalidInput, match="named at two versions"):
+        cluster.load(uuid.uuid4().hex, spec=tmp_path / "graph.toml")
 
 
 def test_an_upgraded_table_keeps_snapshots_of_the_first_format(

@@ -1,9 +1,11 @@
 """Requests that S3 serves after their sender has been killed and another command has taken over."""
 
+import io
 import os
 import subprocess
 import threading
 
+import pyarrow.parquet as pq
 import pytest
 from moto.s3.responses import S3Response
 
@@ -130,3 +132,24 @@ def test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside(s3, graph, 
         command.terminate()
         is_signalled.set()
     assert was_held and "Contents" not in s3.list_objects_v2(Bucket="graphs", Prefix="stopped/a/")
+
+
+@pytest.mark.parametrize("command", ["save", "export"])
+def test_a_file_that_the_server_spoils_in_a_copy_is_written_again(s3, graph, monkeypatch, command):
+    serve = S3Response._key_response
+    spoilt = []
+
+    def spoil_one(response, *arguments):
+        answer = serve(response, *arguments)
+        key = response.parse_key_name()
+        if response.method == "PUT" and key.endswith("/part-0") and not spoilt:
+            spoilt.append(key)
+            whole = response.backend.get_object("graphs", key).value
+            response.backend.put_object("graphs", key, whole[:-100] + bytes(100))
+        return answer
+
+    monkeypatch.setattr(S3Response, "_key_response", spoil_one)
+    getattr(graph.cc(), command)(f"s3://graphs/{command}")
+    marker, *parts = (it["Key"] for it in s3.list_objects_v2(Bucket="graphs", Prefix=command)["Contents"])
+    files = [io.BytesIO(s3.get_object(Bucket="graphs", Key=key)["Body"].read()) for key in parts]
+    assert spoilt and marker.endswith("_SUCCESS") and sum(len(pq.read_table(file)) for file in files) == 3

@@ -78,10 +78,15 @@ impl Args {
             };
             client.export(&request, watch).await
         };
-        // The jobs are exported as they end, and none may be if a later one would be refused for want of the flag.
-        if !self.replace.replace {
+        // The jobs are exported as they end, and none may be if a later one would be refused for want of the flag, or by
+        // a later batch's table.
+        if !self.replace.replace || (wanted.len() > 1 && wanted.iter().any(|job| !job.state.has_ended())) {
             for jobs in wanted.chunks(MAX_BATCH_JOBS) {
-                send(jobs, 0, true).await?;
+                match send(jobs, 0, true).await {
+                    Err(error) if self.replace.replace && !error.message.contains(phantom_publish::LATER) => {
+                    }
+                    outcome => outcome?,
+                }
             }
         }
         let export = async |jobs: &[JobStatus], before: usize| send(jobs, before, false).await;

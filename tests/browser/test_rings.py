@@ -36,6 +36,7 @@ def test_each_member_is_drawn_on_a_ring_of_its_own_length(
     graph = load(cluster, "rings")
     plain = graph.cycles(4, members=True, sources=["s", "t", "u"]).wait()
     timed = graph.cycles(4, members=True, time="ts", window=2, sources_where="id IN ('s', 't', 'u')").wait()
+    enclosed = graph.cycles(4, members=True, time='("ts")', window=2, sources=["s"]).wait()
     line = {"name": "one", "algorithm": "cycles", "max_length": 4, "sources": ["t"], "paths": True}
     one = graph.submit([line])["one"].wait()
     page = browse(cluster, cluster.dashboard())
@@ -46,6 +47,7 @@ def test_each_member_is_drawn_on_a_ring_of_its_own_length(
         (plain, "x", "sxd"),
         (timed, "d", "scd"),
         (timed, "b", "sab"),
+        (enclosed, "d", "scd"),
         (one, "m", "tmn"),
     ]:
         visit(page, f"job={job.id}&to={vertex}")

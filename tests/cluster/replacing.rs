@@ -158,3 +158,14 @@ fn a_later_table_refuses_an_earlier_batch_even_where_that_has_no_result() -> Res
     }
     Ok(())
 }
+
+#[test]
+fn a_later_table_refuses_the_export_of_an_earlier_batch_that_has_not_ended() -> Result<()> {
+    let fixture = start()?;
+    let endless = json!({"name": "parts", "algorithm": "pagerank", "iterations": 1u64 << 40});
+    fixture.submit("g", &[endless, json!({"name": "near", "algorithm": "degree"})])?.succeed()?;
+    into(&fixture, night(&fixture, 77)?.arg("--out"), "").fail(&["no result"])?;
+    into(&fixture, fixture.command("export --batch 1 --replace --to"), "").fail(&["a later batch"])?;
+    ensure!(!fixture.path("out/near").exists());
+    Ok(())
+}

@@ -126,8 +126,10 @@ impl Exporter {
         if let (Some(user), Some(root)) = (&request.user, &request.root) {
             self.claim(user, root).await?;
         }
-        let has_a_result = self.plan.tables.iter().any(|table| table.folder.shards > 0);
-        let checked = self.for_each_folder(|folder| self.call(Check(folder, has_a_result))).await.map(drop);
+        let may_have_a_result = self.plan.tables.iter().any(|table| table.folder.shards > 0)
+            || (request.check_only && self.plan.tables.len() > 1);
+        let checked =
+            self.for_each_folder(|folder| self.call(Check(folder, may_have_a_result))).await.map(drop);
         if request.check_only || (checked.is_err() && !request.replace) {
             return checked;
         }

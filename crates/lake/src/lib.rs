@@ -39,7 +39,7 @@ pub struct Table {
 }
 
 /// One column of a table.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct Column {
     /// What users call it.
     pub name: String,

@@ -27,7 +27,7 @@ use contents::{ASIDE_SUFFIX, Contents, OwnFile, version_and_shard};
 use logs::refuse_logged_table;
 pub use origin::{Origin, Shape};
 pub use phantom_tables::LABEL_KEY;
-pub use publisher::Publisher;
+pub use publisher::{LATER, Publisher};
 use surroundings::{refuse_enclosing_table, refuse_partitions};
 pub use turn::{ATTEMPTS, Outcome, TurnId, pause_before};
 use turn::{Change, Source, Turn};

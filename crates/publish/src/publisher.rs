@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::{Contents, Origin};
 use phantom_store::{Error, Place};
 
-const LATER: &str = "this belongs to the table of a later batch, which an earlier one never replaces";
+/// Why a folder that a later batch has used is refused.
+pub const LATER: &str = "this belongs to the table of a later batch, which an earlier one never replaces";
 
 /// A command that means to put a table into a folder, or to leave none there because its job has failed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -41,13 +41,13 @@ impl Folder {
 
     /// Fails if the folder holds a table that this one may not replace or take away. It makes and changes nothing.
     ///
-    /// If its export `has_a_result`, it also fails at any later batch's table. That batch may have left that result's folder empty on purpose.
-    pub fn check(&self, has_a_result: bool) -> Result<(), Error> {
+    /// If its export `may_have_a_result`, it also fails at any later batch's table. That batch may have left that result's folder empty on purpose.
+    pub fn check(&self, may_have_a_result: bool) -> Result<(), Error> {
         let failure = |error| cannot_write(&self.path, error);
         let Some(place) = if_there(self.open()).map_err(failure)? else { return Ok(()) };
         let contents = Contents::of(&place, Some(&self.version)).map_err(failure)?;
         match self.shards {
-            0 if has_a_result && let Err(later) = self.publisher.refuse_later(&place, &contents) => {
+            0 if may_have_a_result && let Err(later) = self.publisher.refuse_later(&place, &contents) => {
                 Err(later)
             }
             0 => self.publisher.foresee(&place, &contents),

@@ -71,7 +71,8 @@ const inGroups = (ids) => Map.groupBy(ids, (_, at) => Math.floor(at / IDS_AT_ONC
 /** Those of each leg's payments that a job could have taken one after the other, if there are such. */
 function inTimeOrder(legs, { time, ties, window }, columns) {
   if (!time) return legs;
-  const at = columns.findIndex(({ name }) => [name, `"${name.replaceAll('"', '""')}"`].includes(time.trim()));
+  const bare = time.replace(/^[\s(]+|[\s)]+$/g, "");
+  const at = columns.findIndex(({ name }) => [name, `"${name.replaceAll('"', '""')}"`].some((it) => it === time.trim() || it === bare));
   if (at < 0) return null;
   const times = legs.map((rows) => rows.filter((row) => row[at] !== null).map((row) => BigInt(row[at])).sort((a, b) => Number(a - b)));
   const longest = window == null ? Infinity : BigInt(window) * (columns[at].kind === "timestamp" ? 1_000_000n : 1n);

@@ -160,7 +160,7 @@ impl Listing<'_> {
         };
         match self.tables.iter().find(|other| other.is_same_table(&table)) {
             None => self.tables.push(table),
-            Some(other) if other.version() == table.version() => {}
+            Some(other) if other.is_same_version(&table) => {}
             Some(_) => return Err(Error::at(path, "it is named at two versions; choose one")),
         }
         Ok(())

@@ -196,3 +196,18 @@ fn a_command_that_still_waits_does_not_fill_a_folder_that_a_later_failure_has_le
         });
     }
 }
+
+#[test]
+fn a_download_that_is_too_large_to_copy_ends_with_its_turn() {
+    let path = "s3://memory/late-upload/near";
+    let earlier = Command::new(Shape::Downloaded, 1).label();
+    let mut draft = tempfile::NamedTempFile::new().unwrap();
+    draft.write_all(&[vec![0; 12 << 20], file_of(earlier.clone())].concat()).unwrap();
+    watch(path, move |call| {
+        if call.starts_with("reveal") && WATCHERS.lock().remove(path).is_some() {
+            Command::new(Shape::Downloaded, 2).run(path, true).unwrap();
+        }
+    });
+    output::publish(path, draft.path(), replacing(&earlier)).unwrap_err();
+    assert_eq!(seen(path), (true, vec![2]));
+}

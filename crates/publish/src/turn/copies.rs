@@ -30,7 +30,7 @@ const NAMING_PREFIX: &str = ".naming-";
 const LONGEST_REMOVAL: Duration = Duration::from_secs(60);
 
 /// The largest object that S3 copies.
-const LARGEST_COPY: u64 = 5_000_000_000;
+const LARGEST_COPY: u64 = if cfg!(test) { 11 << 20 } else { 5_000_000_000 };
 
 pub struct Copies;
 
@@ -86,7 +86,9 @@ impl Fence for Copies {
             Source::Beside(source) => object(&turn.place, source)?.copy(own)?,
             Source::Elsewhere(other, source) => object(other, source)?.copy(own)?,
             Source::Local(path) if fs::metadata(path)?.len() > LARGEST_COPY => {
-                let upload: Box<dyn NewFile> = Box::new(object(&turn.place, final_name)?.upload(path)?);
+                let upload = object(&turn.place, final_name)?.upload(path)?;
+                upload.upload_id().map(|id| uploads::record(turn, final_name, id)).transpose()?;
+                let upload: Box<dyn NewFile> = Box::new(upload);
                 return Ok(Ready::Uploading(Some(upload).into()));
             }
             Source::Local(path) => Box::new(own.upload(path)?).commit()?,
@@ -166,7 +168,10 @@ fn try_to_reveal(turn: &Turn, file: &Ready, name: &str) -> io::Result<()> {
             let fill = |upload: &Upload| upload.copy(object(&turn.own, own)?);
             uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy(to))
         }
-        Ready::Uploading(upload) => upload.lock().take().expect("it is revealed once").commit(),
+        Ready::Uploading(upload) => {
+            turn.about_to("reveal", name);
+            upload.lock().take().expect("it is revealed once").commit()
+        }
     }
 }
 

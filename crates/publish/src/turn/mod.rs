@@ -22,13 +22,13 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there};
+use phantom_store::{Entry, Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there};
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::{is_naming, is_tombstone};
 use crate::contents::{Contents, is_hash, is_table_name};
 use crate::surroundings::{folders_above, names_starting, refuse_table_at};
-use crate::{SUCCESS_FILE, cannot_write};
+use crate::{Origin, SUCCESS_FILE, cannot_write};
 
 const TURN_PREFIX: &str = ".publishing-";
 const ID_DIGITS: usize = 16;
@@ -306,6 +306,7 @@ impl Turn {
         // A request that an overtaken publisher had already sent may have been served late.
         let mut found = self.place.entries()?;
         found.retain(|entry| is_table_name(&entry.name));
+        let found = self.without_spoilt(found, &change)?;
         if !table.is_empty() && !found.iter().map(|entry| &entry.name).eq(table.iter().copied()) {
             self.own.remove(MARKER)?;
             return Err(io::Error::other("its files changed meanwhile"));
@@ -320,6 +321,23 @@ impl Turn {
         self.close();
         naming.iter().try_for_each(|naming| self.place.remove(naming))?;
         self.sync()
+    }
+
+    /// Removes those of the `found` files that a `change` has had a server copy, and that have lost their footers on the way.
+    fn without_spoilt(&self, found: Vec<Entry>, change: &Change) -> io::Result<Vec<Entry>> {
+        let is_copied = self.place.store().moves() == Moves::ByCopy;
+        let copies = BTreeSet::from_iter(change.new.iter().filter(|_| is_copied).map(|(_, name)| name));
+        let verdicts = self.place.for_each(&found, |entry| {
+            match copies.contains(&entry.name) && Origin::of(&self.place, entry)?.is_none() {
+                true => self.fence.remove(self, &entry.name).map(|()| false),
+                false => Ok(true),
+            }
+        })?;
+        Ok(found
+            .into_iter()
+            .zip(verdicts)
+            .filter_map(|(entry, is_sound)| is_sound.then_some(entry))
+            .collect())
     }
 
     fn reveal_marker(&self) -> io::Result<()> {

@@ -27,8 +27,7 @@ pub fn write(
     let object = Object::at(&turn.place.show(name))?;
     let by_upload = || {
         let upload = Upload::begin(object.clone())?;
-        let record = format!("{OLD_PREFIX}{RECORD_INFIX}{:016x}", random());
-        Object::at(&turn.own.show(&record))?.create(format!("{name}\n{}", upload.id).into())?;
+        let record = record(turn, name, &upload.id)?;
         let part = fill(&upload)?;
         // Whoever ends the turn from now on finds the record.
         turn.check()?;
@@ -42,6 +41,13 @@ pub fn write(
         Err(refusal) if Outage::behind(&refusal).is_none() => turn.check().and_then(|()| plainly(object)),
         outcome => outcome,
     }
+}
+
+/// Records in a `turn` the `id` of an upload to the object `name`, and returns the record's name.
+pub fn record(turn: &Turn, name: &str, id: &str) -> io::Result<String> {
+    let record = format!("{OLD_PREFIX}{RECORD_INFIX}{:016x}", random());
+    Object::at(&turn.own.show(&record))?.create(format!("{name}\n{id}").into())?;
+    Ok(record)
 }
 
 /// Aborts the upload to `place` that an `entry` of a `turn` records, if it is such a record.

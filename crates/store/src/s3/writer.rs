@@ -69,6 +69,11 @@ impl Writer {
         }
     }
 
+    /// The id by which any process can abort it, once it has more than one part.
+    pub fn upload_id(&self) -> Option<&str> {
+        self.upload.as_deref()
+    }
+
     fn send_part(&mut self) -> io::Result<()> {
         self.await_all_but(self.parts.at_once - 1)?;
         let upload = self.upload()?;

@@ -85,6 +85,11 @@ impl LoggedTable {
         self.mention.folder == other.mention.folder
     }
 
+    /// Iceberg can change a table's columns and keep its snapshot.
+    pub fn is_same_version(&self, other: &Self) -> bool {
+        self.version() == other.version() && self.table.columns == other.table.columns
+    }
+
     pub fn is_at_named_version(&self) -> bool {
         self.mention.version.is_some()
     }
