@@ -205,16 +205,14 @@ impl Load {
         let mut cut_off = self.cut_off.with(failed, members);
         let is_quick = self.search_time + age < QUICK_SEARCH && cut_off != self.cut_off;
         // There is then no doubt about the store, and each such change leaves out another machine.
-        if self.has_served_others(held_up) && cut_off != self.cut_off && !cut_off.is_most_of(nodes, members) {
-            self.cut_off = cut_off;
-            self.search_time += age;
-            return true;
-        }
+        let is_sure =
+            self.has_served_others(held_up) && cut_off != self.cut_off && !cut_off.is_most_of(nodes, members);
         if !is_quick && cut_off.is_most_of(nodes, members) {
             // The machines that were left out earlier may have recovered since.
             cut_off = CutOff::default().with(failed, members);
         }
-        if cut_off.is_most_of(nodes, members) || (!is_quick && self.changes_of_readers >= CHANGES_OF_READERS)
+        if cut_off.is_most_of(nodes, members)
+            || (!is_quick && !is_sure && self.changes_of_readers >= CHANGES_OF_READERS)
         {
             return false;
         }
