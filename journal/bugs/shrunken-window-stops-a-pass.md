@@ -9,3 +9,6 @@ stops for the credit that is now due. The receiver looked only when it consumed 
 **Mend.** It also looks when a bundle comes. It then always owes less than the latest step, so a sender that waits has over 16 KiB unconsumed there, which wakes it.
 
 **Test.** `a_small_bundle_that_names_a_smaller_step_brings_its_credit_without_waking_the_consumer`. The earlier test of a shrinking window had a consumer that never slept.
+
+**Attempt to break it.** `an_exchange_never_waits_for_credit_for_ever_while_others_come_and_go` runs 2,000 supersteps of batches of random sizes, while up to a hundred other exchanges open and close at either end.
+None hangs. With the mend undone, its first seed does.

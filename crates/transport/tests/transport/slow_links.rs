@@ -249,10 +249,14 @@ async fn an_exchange_never_waits_for_credit_for_ever_while_others_come_and_go() 
             let mut channels = 1..;
             let mut others = Vec::new();
             for _ in 0..100 {
-                others
-                    .resize_with(random.random_range(0..12), || cluster.open(channels.next().unwrap(), rank));
-                let size = random.random_range(1..1000) << random.random_range(0..8);
-                trade(&exchange, random.random_range(0..5), size).await.unwrap();
+                others.resize_with([0, 0, 3, 100][random.random_range(0..4)], || {
+                    cluster.open(channels.next().unwrap(), rank)
+                });
+                for _ in 0..random.random_range(0..5) {
+                    exchange
+                        .send(1 - rank, vec![0; random.random_range(1..1000) << random.random_range(0..8)]);
+                }
+                exchange.barrier(Vec::new(), |_, _| {}, drop).await.unwrap();
             }
         };
         let both = futures::future::join(member(0), member(1));
