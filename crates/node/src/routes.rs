@@ -52,13 +52,47 @@ impl LatestRoutes {
                 outcome = work(routes) => outcome,
             };
             match outcome {
-                Err(fault) if fault.culprit().is_some_and(|node| !self.0.members.contains(node)) => {
-                    run.report_fault(&fault, Event::Hindered(fault.clone(), version));
-                    self.replaced(version).await;
-                }
-                outcome => return Ok((outcome?, version)),
+                Ok(value) => return Ok((value, version)),
+                Err(fault) => self.await_detour(run, fault, version).await?,
             }
         }
+    }
+
+    /// The same for work that only reads, and so is as good by any routes. They may change more often than it could end.
+    pub async fn read<T, F>(&self, run: &Run, work: impl Fn(Routes) -> F) -> Result<T, Fault>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        loop {
+            match self.read_by_any(&work).await {
+                Err(fault) => self.await_detour(run, fault, self.version()).await?,
+                value => return value,
+            }
+        }
+    }
+
+    /// Fails only by the latest routes.
+    async fn read_by_any<T, F>(&self, work: impl Fn(Routes) -> F) -> Result<T, Fault>
+    where
+        F: Future<Output = Result<T, Fault>>,
+    {
+        loop {
+            let (version, routes) = self.0.latest.lock().clone();
+            let outcome = work(routes).await;
+            if outcome.is_ok() || self.version() == version {
+                return outcome;
+            }
+        }
+    }
+
+    /// Waits for routes that go around a `fault`, unless it is of the group's own.
+    async fn await_detour(&self, run: &Run, fault: Fault, version: RouteVersion) -> Result<(), Fault> {
+        if fault.culprit().is_none_or(|node| self.0.members.contains(node)) {
+            return Err(fault);
+        }
+        run.report_fault(&fault, Event::Hindered(fault.clone(), version));
+        self.replaced(version).await;
+        Ok(())
     }
 
     pub fn latest(&self) -> Routes {
@@ -85,6 +119,18 @@ mod tests {
     use tokio::task::{JoinSet, yield_now};
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_read_ends_although_its_routes_change_during_every_try() {
+        let routes = &LatestRoutes::new(Routes::default(), Arc::default());
+        let read = async |_| {
+            let RouteVersion(version) = routes.version();
+            routes.replace(RouteVersion(version + 1), Routes::default());
+            tokio::task::yield_now().await;
+            if version == 0 { Err(Fault::Unreadable("it has moved".into())) } else { Ok(version) }
+        };
+        assert_eq!(routes.read_by_any(read).await.unwrap(), 1);
+    }
 
     #[tokio::test]
     async fn tasks_that_wait_for_new_routes_wake_in_the_same_order_every_time() {

@@ -203,7 +203,7 @@ impl Writer {
         // Every shard's keys are searched, which must not hold up the thread that serves sockets.
         let search = async move {
             let reader = |routes| InputReader { node: &run.node, graph: &graph, routes, sharing };
-            Ok(routes.attempt(&run, async |routes| reader(routes).ids_of(&keys).await).await?.0)
+            routes.read(&run, async |routes| reader(routes).ids_of(&keys).await).await
         };
         self.run.node.workers.drive(search).await
     }

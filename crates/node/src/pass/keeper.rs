@@ -180,8 +180,8 @@ impl Keeper for NodeKeeper {
         let checkpoint = self.resume.expect("the engine asks only if the pass resumes");
         let read = move |routes| parts::read(&self.run, checkpoint, routes, &self.graph, position);
         Box::pin(async move {
-            match self.routes.attempt(&self.run, read).await {
-                Ok(((_, state), _)) => state,
+            match self.routes.read(&self.run, read).await {
+                Ok((_, state)) => state,
                 Err(fault) => {
                     // The fault ends the pass, and this future with it.
                     drop(self.faults.try_send(fault));

@@ -132,7 +132,7 @@ async fn look_up(
         let reader = InputReader { node: &run.node, graph, routes, sharing: order.sharing };
         reader.look_up(&order.jobs, order.withdrawn, &elsewhere).await
     };
-    let (mut lookups, _) = routes.attempt(run, look_up).await?;
+    let mut lookups = routes.read(run, look_up).await?;
     let Some(rounds) = &mut rounds else { return Ok(lookups) };
 
     let reader =
