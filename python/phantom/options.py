@@ -93,6 +93,7 @@ class Reading(Generating, total=False):
     null: str | Iterable[str]
     allow_empty: bool
     allow_unmatched: bool
+    allow_unmarked: bool
 
 
 def checked(given: Mapping[str, Any], kind: Any) -> dict[str, Any]:
@@ -103,7 +104,28 @@ def checked(given: Mapping[str, Any], kind: Any) -> dict[str, Any]:
 
 
 def listed(names: str | Iterable[str] | None) -> list[str]:
-    return [names] if isinstance(names, str) else list(() if names is None else names)
+    if names is None or isinstance(names, str):
+        return [] if names is None else [names]
+    if not isinstance(names, Iterable) or isinstance(names, bytes):
+        raise InvalidInput(f"give a string or a list of strings, not a {type(names).__name__}")
+    return list(names)
+
+
+def as_dict(given: Any, what: str) -> dict[str, Any]:
+    try:
+        return dict(given)
+    except (TypeError, ValueError) as error:
+        raise InvalidInput(f"{what} must be a dict, not a {type(given).__name__}") from error
+
+
+def column_list(names: str | Iterable[str] | None) -> list[str]:
+    """Some columns as the command takes them. It parts a string at commas, so an item with one is quoted."""
+
+    def spell(name: str) -> str:
+        is_plain = isinstance(names, str) or not ("," in name or name.startswith('"'))
+        return name if is_plain else '"' + name.replace('"', '""') + '"'
+
+    return [spell(str(name)) for name in listed(names)]
 
 
 def check_filter(edge_where: object) -> None:
@@ -116,6 +138,7 @@ def reading_flags(reading: Reading) -> dict[str, Any]:
     flags = checked(reading, Reading)
     check_filter(flags.get("edge_where"))
     header = flags.get("header")
-    flags["type"] = [f"{column}={kind}" for column, kind in (flags.pop("types", None) or {}).items()]
-    lists = {name: listed(flags.get(name)) for name in ("edge_columns", "null")}
+    types = as_dict(flags.pop("types", None) or {}, "`types`")
+    flags["type"] = [f"{column}={kind}" for column, kind in types.items()]
+    lists = {"edge_columns": column_list(flags.get("edge_columns")), "null": listed(flags.get("null"))}
     return {**flags, **lists, "header": bool(header), "no_header": header is not None and not header}

@@ -9,11 +9,12 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result};
 use clap::value_parser;
 use futures::channel::mpsc;
+use futures::future::OptionFuture;
 use futures::{StreamExt, stream};
-use phantom_api::{Batch, ErrorKind, JobState, JobStatus, RowsRequest, Submission};
+use phantom_api::{Batch, ErrorKind, JobState, JobStatus, Submission};
 use phantom_client::{Client, fresh_key};
 
-use super::batch_file::{BatchFile, has_no_result};
+use super::batch_file::{BatchFile, is_unsuccessful};
 use super::download::{Replace, destination, download, on_own_thread};
 use super::job_folders::{FOLDERS_AT_ONCE, JobFolders};
 use crate::console::Console;
@@ -101,16 +102,13 @@ impl Args {
         let waits = self.wait || self.out.is_some();
         if waits {
             if let Some(folders) = folders {
-                if may_be_repeat {
-                    folders.prepare_for(&batch.jobs, &RowsRequest::default()).await?;
-                }
-                folders.empty(&batch.jobs, console).await;
+                folders.empty(&batch.jobs, may_be_repeat, console).await?;
             }
             console.note(format!("Queued batch {}; it goes on if this command is stopped.", batch.id));
             batch = follow(client, batch, folders, console).await?;
             warn_of_unconverged_jobs(&batch, console);
         }
-        let unfailed = batch.jobs.iter().filter(|job| !has_no_result(job)).count();
+        let unfailed = batch.jobs.iter().filter(|job| !is_unsuccessful(job)).count();
         let id = batch.id;
         let total = batch.jobs.len();
         let text = if waits {
@@ -121,7 +119,7 @@ impl Args {
         console.answer(&batch, text);
         if !waits {
             // Only jobs that were refused count. Whether any other has failed yet depends on how long the reply took.
-            batch.jobs.retain(|job| !has_no_result(job) || job.ended_at == Some(job.submitted_at));
+            batch.jobs.retain(|job| !is_unsuccessful(job) || job.ended_at == Some(job.submitted_at));
         }
         file.report_failures(&batch)
     }
@@ -220,7 +218,8 @@ pub async fn follow(
     // A job that had no result may have been rerun since. Its folder has been dealt with by now.
     let reruns = batch.jobs.iter().filter(|job| first_endings[&job.id] != job.state).cloned();
     let late = stream::iter(reruns).map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>().await;
-    downloads.into_iter().chain(late).collect::<Result<()>>()?;
+    let cleared = OptionFuture::from(out.map(|out| out.stop_awaiting(&batch.jobs))).await;
+    downloads.into_iter().chain(late).chain(cleared).collect::<Result<()>>()?;
     Ok(batch)
 }
 

@@ -3,11 +3,13 @@
 use phantom_api::{ErrorKind, QuotaChange, Result, Token};
 
 use super::Cluster;
+use crate::queries::interrupted;
 
 impl Cluster {
     pub fn put_token(&mut self, token: Token) {
         if self.tables.tokens.is_replaced_by(&token) {
-            self.tables.root.note_revocation(&mut self.cx);
+            self.tables.tokens.revoke(&token.user, &mut self.cx).expect("its user has one");
+            self.note_revocation(&token.user);
         }
         self.tables.tokens.put(token, &mut self.cx);
     }
@@ -15,9 +17,12 @@ impl Cluster {
     /// Revokes a user's token, and cancels their loads.
     pub fn revoke_token(&mut self, user: &str) -> Result<()> {
         self.tables.tokens.revoke(user, &mut self.cx)?;
-        self.tables.root.note_revocation(&mut self.cx);
+        self.note_revocation(user);
+        let error = ErrorKind::Conflict.because("the load was cancelled with its user's token");
+        let earlier = interrupted::loads(self.view()).filter(|record| record.user.as_deref() == Some(user));
+        self.fail_interrupted_loads(earlier.map(|record| record.id).collect(), &error);
         for key in self.loads.of_user(user).map(|load| load.key.clone()).collect::<Vec<_>>() {
-            self.fail_load(&key, ErrorKind::Conflict.because("the load was cancelled with its user's token"));
+            self.fail_load(&key, error.clone());
         }
         Ok(())
     }

@@ -81,6 +81,7 @@ impl Cluster {
             options,
             submitted_at,
             activity: None,
+            idle: None,
             predates_grants: false,
         };
         self.tables.jobs.insert_batch(record, &mut self.cx);
@@ -152,7 +153,10 @@ impl Cluster {
         self.tables.jobs.remove_batch_if_empty(job.batch, &self.tables.set_aside, &mut self.cx);
         match self.tables.jobs.batch(job.batch) {
             Ok(_) => self.tables.removals.note(&job, job.output().is_some() && !is_lost, &mut self.cx),
-            Err(_) => self.tables.removals.forget_batch(job.batch, &mut self.cx),
+            Err(_) => {
+                self.tables.removals.forget_batch(job.batch, &mut self.cx);
+                self.tables.receipts.note_removed_batch(job.batch, self.tables.room, &mut self.cx);
+            }
         }
         Ok(())
     }

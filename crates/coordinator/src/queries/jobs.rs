@@ -108,11 +108,7 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     let is_same = |job: &JobRecord| {
         let is_on_it = match job.awaits_load {
             true => is_its_load,
-            false => view
-                .tables
-                .snapshots
-                .meant_by(job.snapshot, &submitted.graph)
-                .is_ok_and(|it| it.id() == job.snapshot),
+            false => view.tables.snapshots.standing_for(job, batch).is_some(),
         };
         is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
     };
@@ -206,6 +202,7 @@ fn statuses<'a>(
             rows: job.output().map(|(_, answer)| answer.rows),
             converged: job.output().and_then(|(_, answer)| answer.converged),
             submitted_at: batch.submitted_at,
+            rerun_at: job.rerun_at,
             started_at: job.started_at,
             ended_at: job.end.as_ref().map(|&(at, _)| at),
             uses: job.uses.iter().map(|used| used.job).collect(),

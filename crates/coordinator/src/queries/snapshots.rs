@@ -10,6 +10,7 @@ use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
 use phantom_protocol::{RunId, ShardSize};
 
+use super::interrupted;
 use super::presence::Presence;
 use crate::admission::CheckedBatch;
 use crate::definition::Definition;
@@ -19,7 +20,7 @@ use crate::rights::{self, Rights};
 use crate::runs::{Group, Layout, Progress, memory};
 use crate::scheduler::Scheduler;
 use crate::sizing::Stored;
-use crate::source::Request;
+use crate::source::{Planned, Request};
 use crate::tables::Ticket;
 use crate::tables::records::SnapshotRecord;
 use crate::view::View;
@@ -98,7 +99,14 @@ pub fn loads(view: View, scheduler: &Scheduler) -> Vec<LoadStatus> {
         },
         submitted_at: view.cx.timestamp_of(load.asked_at),
     };
-    let mut statuses: Vec<_> = view.loads.iter().map(status).collect();
+    let interrupted = interrupted::loads(view).map(|record| LoadStatus {
+        name: record.name.clone(),
+        user: record.user.clone(),
+        progress: 0.0,
+        waiting: Some("the leader has changed, and it goes on once its client has asked again".into()),
+        submitted_at: record.submitted_at,
+    });
+    let mut statuses: Vec<_> = view.loads.iter().map(status).chain(interrupted).collect();
     statuses.sort_by_key(|load| load.submitted_at);
     statuses
 }
@@ -134,7 +142,7 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         return made_by(view, &request.load, outcome).map(|graph| Some(api::Load::Done { graph }));
     }
     view.check_is_new(request.ticket.as_ref())?;
-    if repeatable(view, name, user.as_deref()).is_none() {
+    if repeatable(view, name, user.as_deref()).is_none() && !interrupted::keeps_its_name(view, request) {
         check_may_take_name(view, name, user.as_deref(), None)?;
     }
     Ok(None)
@@ -155,6 +163,33 @@ pub fn repeatable<'a>(view: View<'a>, name: &str, user: Option<&str>) -> Option<
     let is_taken_over = user.is_none() && snapshot.graph.user.is_some();
     let is_whole = view.presence_of(snapshot.id()) == Presence::Here;
     (rights.is_all() && is_whole && !is_taken_over).then_some(Holder::Snapshot(snapshot))
+}
+
+/// The operator's request as that of a user, if it would make that user's lost snapshot again. Their jobs can run only on their own.
+pub fn reload_for_owner(
+    view: View,
+    request: &Request,
+    planned: &Planned,
+    mirroring: Mirroring,
+) -> Option<Request> {
+    let lost = view.tables.snapshots.named(&request.load.name).ok()?;
+    let owner = lost.graph.user.as_deref().filter(|_| request.load.user.is_none())?;
+    let has_begun = interrupted::asked_for_by(view, request).is_some_and(|load| load.user == lost.graph.user);
+    let asked = Definition::of_plan(planned, mirroring, Some(owner));
+    Definition::of_snapshot(lost)
+        .check_is_same(&asked)
+        .ok()
+        .filter(|()| has_begun || view.is_lost(lost.id()))?;
+    let mut request = request.clone();
+    request.load.user = Some(owner.into());
+    Some(request)
+}
+
+/// What `user` is told of the snapshot that has the rows on which a job ran.
+pub fn graph_of_job(view: View, id: JobId, user: Option<&str>) -> Option<Graph> {
+    let job = view.tables.jobs.job(id).ok()?;
+    let snapshot = view.tables.snapshots.standing_for(job, view.tables.jobs.batch_of(job))?;
+    rights::to_snapshot(view, user, snapshot).map(|_| graph(view, snapshot, user))
 }
 
 /// Refuses a new load whose name is taken. What it has `asked` for is known only once its input has been surveyed.
@@ -256,16 +291,27 @@ pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<(Rights, Option<
         )));
     }
     let rights = rights::to_name(view, batch.user.as_deref(), name)?;
-    let reason = match (loader, &batch.loaded_by) {
-        (Some(loader), None) if batch.user.as_ref() != Some(loader) => format!(
+    check_is_expected(name, loader.as_deref(), batch.user.as_deref(), batch.loaded_by.as_deref())?;
+    Ok((rights, loader.clone()))
+}
+
+/// Refuses to answer `user` from the snapshot of a `loader` who is not themselves, the operator or the one that they have named.
+pub fn check_is_expected(
+    name: &str,
+    loader: Option<&str>,
+    user: Option<&str>,
+    loaded_by: Option<&str>,
+) -> Result<()> {
+    let reason = match (loader, loaded_by) {
+        (Some(loader), None) if user != Some(loader) => format!(
             "snapshot {name} was loaded by the user {loader}, {NOT_YOURS}; if you mean theirs, say \
              `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"
         ),
-        (_, Some(expected)) if loader.as_ref() != Some(expected) => {
-            let loader = loader.as_deref().unwrap_or("the operator");
+        (_, Some(expected)) if loader != Some(expected) => {
+            let loader = loader.unwrap_or("the operator");
             format!("snapshot {name} was loaded by {loader}, who is not the user that `--loaded-by` names")
         }
-        _ => return Ok((rights, loader.clone())),
+        _ => return Ok(()),
     };
     Err(ErrorKind::Conflict.because(reason))
 }

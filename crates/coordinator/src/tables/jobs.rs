@@ -318,10 +318,11 @@ impl Jobs {
             };
             match (job.former.take(), failure) {
                 (Some(former), Some(reason)) => {
+                    let answered_at = former.ended_at();
                     // By the new time a repeated request knows that it has been rerun.
                     let end = former.end.map(|(_, done)| (now, done));
                     let failed_rerun = Some(reason.to_owned());
-                    *job = JobRecord { end, failed_rerun, line: job.line.clone(), ..*former };
+                    *job = JobRecord { end, failed_rerun, answered_at, line: job.line.clone(), ..*former };
                 }
                 (former, _) => {
                     job.end = Some((now, end));
@@ -347,12 +348,24 @@ impl Jobs {
         cx: &mut Context,
     ) {
         let runs = self.jobs[&id].runs();
+        let now = cx.timestamp();
+        self.note_idleness(self.jobs[&id].batch, cx);
         self.change(id, cx, |job| {
             let fresh = JobRecord::new(id, job.batch, snapshot, job.line.clone(), job.uses.clone());
-            let former = std::mem::replace(job, JobRecord { needs_grant, ..fresh });
+            let former = std::mem::replace(job, JobRecord { needs_grant, rerun_at: Some(now), ..fresh });
             job.former = former.output().is_some().then(|| former.into());
         });
         self.release_reports(runs, set_aside, cx);
+    }
+
+    /// Leaves the time since a batch ended, if it has, out of its length.
+    fn note_idleness(&mut self, id: BatchId, cx: &mut Context) {
+        let mut ends = self.of_batch(&self.batches[&id]).map(|job| job.end.as_ref());
+        let Some(end) = ends.try_fold(0, |last, end| Some(end?.0.max(last))) else { return };
+        drop(ends);
+        let batch = self.batches.get_mut(&id).expect("the batch exists");
+        *batch.idle.get_or_insert(0) += cx.timestamp().saturating_sub(end);
+        cx.write(batch.put());
     }
 
     /// Deletes a job, and the report of each pass whose last result that was.

@@ -119,6 +119,14 @@ pub fn is_number(text: &[u8]) -> bool {
     text.iter().any(u8::is_ascii_digit) && parse(text, Kind::Float).is_some()
 }
 
+/// Whether `text` is a number as people and spreadsheets show one, such as `−5`, `(0.25)`, `7-`, `$3`, `0,5` or `１２`.
+pub fn is_formatted_number(text: &[u8]) -> bool {
+    let Ok(text) = str::from_utf8(text) else { return false };
+    let digits = text.trim_matches(|mark| "-−–+()$€£¥% \u{a0}".contains(mark));
+    digits.ends_with(char::is_numeric)
+        && digits.chars().all(|it| it.is_numeric() || ".,'’．\u{a0}\u{202f}".contains(it))
+}
+
 /// Whether `text` could stand in a column of numbers.
 pub fn may_be_number(text: &[u8]) -> bool {
     parse(text, Kind::Float).is_some()
@@ -171,11 +179,8 @@ fn is_vast_and_rounded(text: &[u8]) -> bool {
 }
 
 /// Whether the number `text` has no exponent, more significant digits than a float is sure to keep, and not those of a float.
-/// Some programs print the last of a float's 17 digits loosely, so up to there only the few places of an amount are doubted.
 #[inline]
 fn is_longer_than_its_float(text: &[u8]) -> bool {
-    const PRINTED_DIGITS: usize = 17;
-    const AMOUNT_PLACES: usize = 8;
     let significant = || {
         let is_significant = |byte: &u8| (b'1'..=b'9').contains(byte);
         let digits = &text[text.iter().position(is_significant)?..=text.iter().rposition(is_significant)?];
@@ -185,11 +190,10 @@ fn is_longer_than_its_float(text: &[u8]) -> bool {
         let plain = decimal::plain(str::from_utf8(text).ok()?)?;
         let places = plain.split_once('.').map_or(0, |(_, fraction)| fraction.len()).min(u16::MAX.into());
         let float: f64 = plain.parse().ok()?;
-        Some(format!("{float:.places$}") == plain || decimal::spelling(float) == plain)
+        Some(decimal::spelling(float) == plain || format!("{float:.places$}") == plain)
     };
-    let is_amount = || text.iter().rev().take(AMOUNT_PLACES + 1).any(|&byte| byte == b'.');
     text.len() > decimal::FLOAT_DIGITS
         && !text.iter().any(u8::is_ascii_alphabetic)
-        && significant() > Some(if is_amount() { decimal::FLOAT_DIGITS } else { PRINTED_DIGITS })
+        && significant() > Some(decimal::FLOAT_DIGITS)
         && is_printed_float() == Some(false)
 }
