@@ -40,3 +40,7 @@ kept, all events of the state machine in the minute after a failure take 0.15 s 
 Compaction beside the heartbeat was tried on a real etcd with 28,000 large jobs, in 155 MiB. History was compacted, and no leader fell.
 
 After 0c139a4a one more leader fell in the reproduction, again with no heavy event. The load was 50 to 120, and an audit shared its four cores, so that was no quiet host either.
+
+**Why it got less than a 40th.** Linux shared the processors out by session. Each rival had its own, while `up` left the leader in that of its sixteen nodes, so it got only a part of one share.
+`up` now gives each coordinator a session (`a_coordinator_does_not_share_the_session_of_the_nodes` in `tests/cluster/local.rs`). With the nodes busy loading and a load average near 130, the leader ran for 196 and 135 ms
+of the 20 s before, and fell once. After, it ran for 412 and 422 ms, and did not fall. A leader that is given no processor time at all is still replaced, as it should be.

@@ -108,9 +108,10 @@ impl Restore {
         let records = backup.contents.len();
         let local = self.dir.as_deref().map(Cluster::find).transpose()?.flatten();
         let catalogue = self.open_store(local.as_ref())?;
-        match catalogue.peek().await {
+        let stored = catalogue.peek().await;
+        local.iter().try_for_each(|cluster| cluster.refuse_catalogue_of_original(stored.as_ref().ok()))?;
+        match stored {
             Ok(stored) => {
-                local.iter().try_for_each(|cluster| cluster.refuse_catalogue_of_original(&stored))?;
                 ensure!(
                     !phantom_coordinator::is_of_another_cluster(&backup.contents, &stored),
                     "{} is a backup of another cluster than the one in this store, and nothing was changed; to use it all \

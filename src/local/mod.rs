@@ -6,6 +6,7 @@
 //! logs/ID.log
 //! run/ID.pid       locked while the process lives; outside its folder, which may be wiped under it
 //! run/home         the path at which it was last started
+//! run/inode        what the folder then was to the file system
 //! ID/              each process's data
 //! ```
 //!

@@ -63,10 +63,7 @@ impl Cluster {
         if self.plan.etcd.is_empty() || !self.is_stopped() {
             return Ok(());
         }
-        self.open_catalogue()?
-            .peek()
-            .await
-            .map_or(Ok(()), |contents| self.refuse_catalogue_of_original(&contents))
+        self.refuse_catalogue_of_original(self.open_catalogue()?.peek().await.ok().as_ref())
     }
 
     /// Starts the missing processes and waits for all. If that fails, it kills those that it started. So many nodes are
@@ -151,8 +148,15 @@ impl Cluster {
         command.arg("--pid-file").arg(self.pid_file(id)).arg("--log-file").arg(self.log_file(id));
         command.current_dir(&self.dir);
         let log = files::append_privately(&self.log_file(id))?;
-        // In a group of its own, so that it outlives the terminal.
-        Ok(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).process_group(0).spawn()?)
+        if index < self.plan.coordinators.len() {
+            // Linux may share the processors out by session. In that of the nodes, a leader would starve on a busy host.
+            // SAFETY: `setsid` is one system call, which neither allocates nor takes a lock.
+            unsafe { command.pre_exec(|| Ok(rustix::process::setsid().map(drop)?)) };
+        } else {
+            // In a group of its own, so that it outlives the terminal.
+            command.process_group(0);
+        }
+        Ok(command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log).spawn()?)
     }
 
     fn coordinator_flags(&self, number: usize) -> Vec<String> {

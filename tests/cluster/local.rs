@@ -39,7 +39,13 @@ fn a_copy_of_a_folder_may_use_the_catalogue_in_etcd_only_once_the_original_is_go
     ensure!(format!("{:#}", start().err().context("the copy has started")?).contains("is a copy of"));
     let restore = fixture.command("catalogue restore --replace").arg(fixture.path("backup"));
     restore.path("--dir", &dir).fail(&["is a copy of"])?;
-    std::fs::remove_dir_all(fixture.cluster.dir())?;
+
+    let renamed = fixture.path("renamed");
+    std::fs::rename(fixture.cluster.dir(), &renamed)?;
+    ensure!(format!("{:#}", start().err().context("the copy has started")?).contains("run/inode"));
+    Cluster::start(env!("CARGO_BIN_EXE_phantom"), &renamed, "")?.down()?;
+    std::fs::remove_dir_all(&renamed)?;
+    std::fs::remove_file(dir.join("run/inode"))?;
     start()?.jobs().map(drop)
 }
 
@@ -85,4 +91,14 @@ fn up_leaves_the_cluster_running_when_one_node_cannot_start() -> Result<()> {
     std::fs::write(data, "no folder")?;
     fixture.command("up").path("--dir", fixture.cluster.dir()).fail(&["node-2 ended at once"])?;
     fixture.check("g", &sample().reference(), &[job("ranks")], "")
+}
+
+#[test]
+fn a_coordinator_does_not_share_the_session_of_the_nodes() -> Result<()> {
+    let fixture = Fixture::start("--nodes 1 --threads 1")?;
+    let pid = fixture.command("status").json::<Json>()?["coordinators"][0]["pid"].to_string();
+    let stat = std::fs::read_to_string(format!("/proc/{pid}/stat"))?;
+    let session = stat.rsplit_once(") ").and_then(|(_, fields)| fields.split(' ').nth(3));
+    assert_eq!(session, Some(pid.as_str()));
+    Ok(())
 }
