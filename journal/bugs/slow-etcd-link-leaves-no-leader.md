@@ -1,11 +1,15 @@
 # No standby takes the lead over a slow link to etcd
 
-**State:** open. **Found by** an independent test of size and slowness.
+**State:** mended. **Found by** an independent test of size and slowness.
 
 **How it shows.** At 12 Mbit/s a cluster works, and takes 4 MB of batches. When its leader is killed, the standby does not lead for as long as the link is that slow (P28, P30).
 
 **Cause.** The catalogue is read up to 4 MiB at a time (`RECORDS_PER_READ` in `crates/catalogue/src/log.rs`), and `store/etcd/gateway.rs` allows 2 s for a whole answer, however steadily it comes. The same read is then begun again.
 
-**The fix to try.** Time out on silence between chunks, and read fewer records after a timeout.
+**Fix.** The 2 s count silence between the pieces of an answer, and no outer limit cuts a call short. Heartbeats go on during a read, so that standbys do not depose each other.
 
-**Test.** `tests/sandboxed/test_slow_etcd_link_leaves_no_leader.py`, which is expected to fail.
+Writes had the same fault. A long request is now waited for while its member answers small reads, for up to 16 s. Records begin at 16 KiB and double only while they are written quickly, so the head keeps changing.
+
+**Test.** `crates/catalogue/tests/catalogue/slow_link.rs`, at 100 kB/s on a real etcd.
+
+**Cost.** A leader's first large write takes up to four more round trips. A member that hangs during a long request is passed over after 3 s, not 2 s.

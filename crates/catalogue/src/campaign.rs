@@ -237,10 +237,8 @@ impl Catalogue {
         let found = Head::decode_or_blank(head.as_deref())?;
         self.review_kept(&found);
         let now = found.sequence;
-        let can_mend = || {
-            self.forgotten_by(&found).is_some()
-                || head.is_some() && self.store.is_shared() && (self.has_witnesses)()
-        };
+        let can_mend =
+            || self.forgotten_by(&found).is_some() || self.store.is_shared() && (self.has_witnesses)();
         match self.high_water.fetch_max(now, Relaxed) {
             seen if seen > now && !can_mend() => Err(Error::new(format_args!(
                 "the catalogue has gone back from write {seen} to write {now}; see docs/etcd.md"

@@ -12,7 +12,7 @@ use tracing::warn;
 
 use crate::log::Log;
 use crate::term::{Deposed, HEARTBEAT};
-use crate::{Backup, Change, Error, Room, Tail};
+use crate::{Backup, Change, Error, Room, Store, Tail};
 
 /// What saves a catalogue that the store no longer has.
 pub(crate) type Rescue = Arc<dyn Fn(Backup) + Send + Sync>;
@@ -21,7 +21,7 @@ pub(crate) type Rescue = Arc<dyn Fn(Backup) + Send + Sync>;
 #[derive(Clone)]
 pub struct Leader {
     term: u64,
-    has_shared_store: bool,
+    store: Arc<dyn Store>,
     /// Bounded by the callers, because each write has someone who waits for it.
     writes: mpsc::UnboundedSender<Write>,
     /// How the term ended. A `watch` would wake its waiters in a random order, which no simulation could replay.
@@ -71,7 +71,7 @@ impl Leader {
         let gauges = Arc::new(Mutex::new(Gauges { room: log.room(), queued_bytes: 0, trust: Duration::MAX }));
         let leader = Self {
             term,
-            has_shared_store: heartbeats,
+            store: log.store(),
             writes,
             ending: ending.shared(),
             gauges: gauges.clone(),
@@ -90,7 +90,12 @@ impl Leader {
 
     /// Whether the store is one that other coordinators can use too.
     pub fn has_shared_store(&self) -> bool {
-        self.has_shared_store
+        self.store.is_shared()
+    }
+
+    /// See [`Store::try_another_member`].
+    pub fn try_another_member(&self) {
+        self.store.try_another_member();
     }
 
     /// Shows that the coordinator is not stuck. Unless this is called again `within` that time, heartbeats and writes

@@ -8,6 +8,8 @@
 //! Whatever takes time in proportion to the catalogue sends heartbeats between its steps. Standbys would otherwise
 //! depose each other for ever once it is large.
 
+use std::ops::Range;
+use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
@@ -24,6 +26,9 @@ use crate::term::{Deposed, HEARTBEAT};
 
 /// The largest record. etcd refuses requests over 1.5 MiB.
 const RECORD_BYTES: usize = 256 << 10;
+/// A shared store's records begin at this size, and double for as long as they are written quickly. Standbys see no heartbeat while
+/// one is on its way.
+const FIRST_RECORD_BYTES: usize = 16 << 10;
 /// How many records are read at once. etcd's gateway refuses to send replies over 4 MiB.
 const RECORDS_PER_READ: u64 = 12;
 /// What a write costs besides its bytes, so that a log of many tiny writes is compacted too.
@@ -47,6 +52,8 @@ pub(crate) struct Log {
     space: Space,
     /// When the head was last swapped.
     swapped_at: Instant,
+    /// The size at which a write is cut into records.
+    record_bytes: usize,
 }
 
 impl Log {
@@ -63,6 +70,7 @@ impl Log {
         let swapped_at = Instant::now();
         let space = store.space().await;
         Ok(Self {
+            record_bytes: if store.is_shared() { FIRST_RECORD_BYTES } else { RECORD_BYTES },
             store,
             high_water,
             head,
@@ -76,6 +84,10 @@ impl Log {
 
     pub fn term(&self) -> u64 {
         self.head.term
+    }
+
+    pub fn store(&self) -> Arc<dyn Store> {
+        self.store.clone()
     }
 
     pub fn tail(&self) -> Tail {
@@ -92,7 +104,7 @@ impl Log {
         let mut bytes = Vec::new();
         for first in (self.head.start..self.head.end).step_by(RECORDS_PER_READ as usize) {
             let numbers = first..self.head.end.min(first + RECORDS_PER_READ);
-            let records = retry(|| self.store.records(numbers.clone())).await?;
+            let records = self.read(numbers.clone()).await?;
             if records.len() != numbers.count() {
                 // A rival that took over and compacted the log is no damage, and this swap would find it.
                 self.heartbeat().await?;
@@ -108,6 +120,23 @@ impl Log {
             self.remember_inherited(draft, rest.is_empty());
         }
         Ok(())
+    }
+
+    /// Sends heartbeats meanwhile, since the link may be slow.
+    async fn read(&mut self, numbers: Range<u64>) -> Result<Vec<Bytes>, Deposed> {
+        let store = self.store();
+        let mut read = pin!(retry(&*store, || store.records(numbers.clone())));
+        loop {
+            if let Ok(records) = timeout(HEARTBEAT, &mut read).await {
+                return Ok(records?);
+            }
+            let mut heartbeat = pin!(self.heartbeat_if_due());
+            tokio::select! {
+                biased;
+                outcome = &mut heartbeat => outcome?,
+                records = &mut read => return heartbeat.await.and(Ok(records?)),
+            }
+        }
     }
 
     /// A copy of all that has been committed.
@@ -190,13 +219,17 @@ impl Log {
     /// Appends one write as one or more records. The log then begins at the record `start`.
     async fn commit(&mut self, changes: impl Iterator<Item = Change>, start: u64) -> Result<(), Deposed> {
         let mut number = self.head.end;
-        let largest = if matches!(self.space, Space::Scraps(_)) { usize::MAX } else { RECORD_BYTES };
+        let is_one_record = matches!(self.space, Space::Scraps(_));
         let mut unwritten = BytesMut::new();
         for frame in frames(changes) {
             unwritten.extend_from_slice(&frame);
-            while unwritten.len() > largest {
-                let record = unwritten.split_to(RECORD_BYTES).freeze();
+            while !is_one_record && unwritten.len() > self.record_bytes {
+                let record = unwritten.split_to(self.record_bytes).freeze();
+                let began = Instant::now();
                 self.advance(self.head.clone(), Some((number, record))).await?;
+                let is_slow = self.store.is_shared() && began.elapsed() > HEARTBEAT;
+                let bytes = if is_slow { self.record_bytes / 2 } else { self.record_bytes * 2 };
+                self.record_bytes = bytes.clamp(FIRST_RECORD_BYTES, RECORD_BYTES);
                 number += 1;
             }
             self.heartbeat_if_due().await?;
@@ -291,24 +324,30 @@ fn next_frame(log: &mut &[u8]) -> Result<Vec<Change>, Error> {
 
 /// Repeats a swap until its outcome is known. If an earlier try got through, the head is already ours.
 async fn swap_until_known(store: &dyn Store, swap: Swap) -> Result<(), Deposed> {
-    match retry(|| store.swap(swap.clone())).await? {
+    match retry(store, || store.swap(swap.clone())).await? {
         Some(head) if head == swap.head => Ok(()),
         Some(head) => Err(Deposed::By(Head::decode(&head)?.leader)),
         None => Err(Error::new("the catalogue has been erased").into()),
     }
 }
 
-/// Repeats a call until it succeeds or [`STORE_TIMEOUT`] has passed.
-async fn retry<T, F: Future<Output = Result<T, Error>>>(call: impl Fn() -> F) -> Result<T, Error> {
+/// Repeats a call until it succeeds or [`STORE_TIMEOUT`] has passed. One that is then making progress may end.
+async fn retry<T, F: Future<Output = Result<T, Error>>>(
+    store: &dyn Store,
+    call: impl Fn() -> F,
+) -> Result<T, Error> {
     let mut last_error = Error::new("the catalogue's store does not answer");
+    let began = Instant::now();
     let tries = async {
-        loop {
+        while began.elapsed() < STORE_TIMEOUT {
             match call().await {
-                Ok(value) => return value,
+                Ok(value) => return Some(value),
                 Err(error) => last_error = error,
             }
             sleep(RETRY_PAUSE).await;
         }
+        None
     };
-    timeout(STORE_TIMEOUT, tries).await.map_err(|_| last_error)
+    let limit = if store.times_out_on_silence() { Duration::MAX } else { STORE_TIMEOUT };
+    timeout(limit, tries).await.ok().flatten().ok_or(last_error)
 }

@@ -32,6 +32,14 @@ pub trait Store: Send + Sync + 'static {
         true
     }
 
+    /// Whether its calls fail by themselves once they stop making progress, so that a long one need not be cut short.
+    fn times_out_on_silence(&self) -> bool {
+        false
+    }
+
+    /// Has later calls go to another of its members, if it has several.
+    fn try_another_member(&self) {}
+
     /// How much it can hold. A leader asks after each write and twice a second, so the answer must be quick.
     fn space(&self) -> BoxFuture<'_, Space> {
         Box::pin(std::future::ready(Space::Unbounded))

@@ -13,17 +13,17 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 
 /// Only so that a test fails instead of hanging.
-const DEADLINE: Duration = Duration::from_secs(240);
+pub const DEADLINE: Duration = Duration::from_secs(240);
 
 fn catalogue(members: &Members) -> Catalogue {
     Catalogue::new(Etcd::new(&members.urls(), "/phantom", None).unwrap())
 }
 
-fn put(name: impl ToString, value: impl Into<Bytes>) -> Vec<Change> {
+pub fn put(name: impl ToString, value: impl Into<Bytes>) -> Vec<Change> {
     vec![Change::Put(name.to_string(), value.into())]
 }
 
-fn noise(seed: u64, bytes: usize) -> Bytes {
+pub fn noise(seed: u64, bytes: usize) -> Bytes {
     let next = |x: &u64| Some(x.wrapping_mul(6364136223846793005).wrapping_add(1));
     std::iter::successors(Some(seed), next).take(bytes).map(|x| (x >> 56) as u8).collect()
 }

@@ -7,4 +7,5 @@ mod full_disk;
 mod leadership;
 mod model;
 mod room;
+mod slow_link;
 mod tail;

@@ -11,12 +11,18 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::{ClientConfig, RootCertStore, crypto};
 use serde_json::Value;
+use tokio::time::{sleep, timeout};
 
 use crate::Error;
 
 /// A paused or isolated member does not refuse, it just never answers. With etcd's default settings an
-/// election takes up to two seconds.
+/// election takes up to two seconds. This counts silence only, since a link may be slow.
 const MEMBER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A request of up to this size crosses any link that works well within that time.
+const SHORT_REQUEST_BYTES: usize = 8 << 10;
+/// How many times as long any request may take. The log makes its records smaller if they are slow.
+const MOST_TIMEOUTS: usize = 8;
 
 /// How long a member may take to rewrite its whole database.
 const MAINTENANCE_TIMEOUT: Duration = Duration::from_secs(120);
@@ -87,10 +93,9 @@ impl Gateway {
         for _ in &self.members {
             let turn = self.preferred.load(Relaxed);
             let member = &self.members[turn % self.members.len()];
-            match tokio::time::timeout(MEMBER_TIMEOUT, member.post(path, body.clone())).await {
-                Ok(Ok(reply)) => return Ok(reply),
-                Ok(Err(error)) => failures.push(format!("{}: {error}", member.url)),
-                Err(_) => failures.push(format!("{}: no answer in {MEMBER_TIMEOUT:?}", member.url)),
+            match member.post(path, body.clone(), MEMBER_TIMEOUT).await {
+                Ok(reply) => return Ok(reply),
+                Err(error) => failures.push(format!("{}: {error}", member.url)),
             }
             self.preferred.fetch_max(turn + 1, Relaxed);
         }
@@ -113,8 +118,8 @@ impl Gateway {
         let count = self.members.len();
         let present = self.preferred.load(Relaxed);
         let posts = (present..present + count).map(|turn| {
-            let post = self.members[turn % count].post(path, body.clone());
-            async move { Some((turn, tokio::time::timeout(MEMBER_TIMEOUT, post).await.ok()?.ok()?)) }
+            let post = self.members[turn % count].post(path, body.clone(), MEMBER_TIMEOUT);
+            async move { Some((turn, post.await.ok()?)) }
         });
         let mut replies = futures::future::join_all(posts).await.into_iter().flatten();
         let Some((turn, found)) = replies.find(|(_, reply)| !is_empty(reply)) else { return Ok(reply) };
@@ -122,11 +127,16 @@ impl Gateway {
         Ok(found)
     }
 
+    /// Has the next request begin with another member.
+    pub fn prefer_next(&self) {
+        self.preferred.fetch_add(1, Relaxed);
+    }
+
     /// Sends a slow request to all members at once, and waits for them whatever they answer.
     pub async fn post_to_each(&self, path: &str, request: &Value) {
         let body = Bytes::from(request.to_string());
-        let posts = self.members.iter().map(|member| member.post(path, body.clone()));
-        let _ = tokio::time::timeout(MAINTENANCE_TIMEOUT, futures::future::join_all(posts)).await;
+        let posts = self.members.iter().map(|member| member.post(path, body.clone(), MAINTENANCE_TIMEOUT));
+        futures::future::join_all(posts).await;
     }
 
     /// The metrics of the member that last answered.
@@ -160,10 +170,35 @@ impl Member {
         Ok(Self { url: url.into(), base, client: client.build()? })
     }
 
-    async fn post(&self, path: &str, body: Bytes) -> Result<Value, Failure> {
-        let response = self.client.post(self.base.join(path)?).body(body).send().await.map_err(root_cause)?;
+    /// Returns once it has failed to answer a small read in time. Nothing else shows that it lives while a long request is on its way.
+    async fn falls_silent(&self, patience: Duration) -> Option<()> {
+        loop {
+            sleep(patience / 2).await;
+            let read = self.client.post(self.base.join("/v3/kv/range").ok()?).body(r#"{"key": "AA=="}"#);
+            read.timeout(patience).send().await.ok()?.error_for_status().ok()?.bytes().await.ok()?;
+        }
+    }
+
+    /// Fails once the member has been silent for this long.
+    async fn post(&self, path: &str, body: Bytes, patience: Duration) -> Result<Value, Failure> {
+        let no_answer = || format!("no answer in {patience:?}");
+        // A connection can be lost while others work, so even a member that lives has a limit.
+        let slowest = body.len().div_ceil(SHORT_REQUEST_BYTES).min(MOST_TIMEOUTS) as u32;
+        let is_short = slowest <= 1;
+        let request = self.client.post(self.base.join(path)?).body(body);
+        let mut response = tokio::select! {
+            biased;
+            response = request.send() => response.map_err(root_cause)?,
+            () = sleep(patience), if is_short => return Err(no_answer().into()),
+            _ = timeout(patience * slowest, self.falls_silent(patience)), if !is_short => return Err(no_answer().into()),
+        };
         let status = response.status();
-        let body = response.bytes().await.map_err(root_cause)?;
+        let mut body = Vec::new();
+        while let Some(chunk) =
+            timeout(patience, response.chunk()).await.map_err(|_| no_answer())?.map_err(root_cause)?
+        {
+            body.extend_from_slice(&chunk);
+        }
         if status == StatusCode::NOT_FOUND {
             return Err("it has no JSON gateway; give etcd `enable-grpc-gateway: true`, which version 3.4 needs in a --config-file".into());
         }

@@ -126,6 +126,14 @@ impl Store for Etcd {
         .boxed()
     }
 
+    fn times_out_on_silence(&self) -> bool {
+        true
+    }
+
+    fn try_another_member(&self) {
+        self.gateway.prefer_next();
+    }
+
     fn space(&self) -> BoxFuture<'_, Space> {
         self.quota.refresh().map(|()| Space::Quota(self.quota.bytes())).boxed()
     }
