@@ -4,13 +4,10 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## The catalogue
 
-- If the store forgets a write and two machines have old disks, [the voters](voters.md) do not notice.
-- If no node has room for a tail, a write that the store forgets [is noticed but not given back](bugs/keepers-without-room.md).
-- If etcd forgets a write that was never acknowledged while its keepers are away, the coordinators exit when one returns.
-- With etcd's members put back to different moments, a cluster [was never whole again](promise-checks.md).
-- A lost catalogue that two new machines have called answers as a new cluster, until two old machines call.
+- After a restore into an empty store, a revoked token works for as long as only voters from before its revocation are up.
+- A restore into an empty store [forgets the drains since its backup](bugs/restore-brings-drained-nodes-back.md).
+- A lost catalogue that only new machines have called answers as a new cluster, until old machines call.
 - After a power cut that kills one machine of two or of three, the leader may wait for `accept-loss`. [Going on would not be safe](bugs/voters-wait-for-dead-machine.md).
-- [A leader that is starved of processor time](bugs/kept-results-depose-leaders.md) is deposed.
 
 ## Copies
 

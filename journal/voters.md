@@ -47,14 +47,14 @@ end is a write, which the takeover has fenced off.
 A leader may replace a new set that it has proposed itself, since it knows that it never let that set stand alone. One that it has inherited stays in the list as an old set.
 
 **What this assumes.** Clocks run at about the same rate, which matters only when the voters split exactly in half. At most one machine has an old disk that has not yet caught up. That machine did not have half of the votes or more in the time that etcd
-has forgotten: one of two machines is then the only one with a write, and no rule can help. Beyond that the coordinators still stop when they meet a stamp that they lack, and delete nothing.
+has forgotten: one of two machines is then the only one with a write, and no rule can help. [Beyond that](bugs/voters-beyond-assumptions.md) a write can be forgotten.
 
 The embedded store at first had laxer rules, which [lost writes](bugs/embedded-old-copy-forgets-writes.md). It now [has these](bugs/embedded-catalogue-single-copy.md). Four machines have [one more](bugs/voters-wait-for-dead-machine.md).
 
 ## How it is checked
 
 `history/tests/model.rs` runs the real rules among modelled nodes. The store returns to any state that it has had, deposed leaders linger, messages are late by any time, disks stick, and one machine at a time gets an old disk. Every answer must
-contain all that was confirmed before it was asked for.
+contain all that was confirmed before it was asked for. A second run adds an operator who replaces a token with every write and restores any backup over any store, unless that would bring back voters that have been replaced: no answer may then show a replaced token or repeat an id.
 
 20,000 seeds hold, and the test runs 6,000. With one rule broken at a time, it fails at these seeds:
 
@@ -103,7 +103,6 @@ disks of their own sync side by side, which was not measured. No pass waits for 
 
 ## What is left
 
-- A write that was never acknowledged can still stop the coordinators, if etcd forgets it and both of its keepers are away until the cluster has gone on. It could be ignored, by the argument above. But with two old disks it may have been acknowledged after all, so the operator is asked.
 - If the last voter dies, machines that return cannot take its place without the operator.
-- A blank catalogue whose first two machines are new is a new cluster for all that anyone can tell, until two old ones call.
+- A blank catalogue whose first machines are new is a new cluster for all that anyone can tell, until old ones call.
 - The two `tail.rs` stay where they were. One is a file format of the node's disk and the other the catalogue's digests, and neither crate may know the other.

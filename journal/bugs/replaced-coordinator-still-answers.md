@@ -1,11 +1,15 @@
 # A coordinator that has been replaced still answers from its old catalogue
 
-**State:** open. **Found by** an independent attempt to break the fixes for the catalogue.
+**State:** mended. **Found by** an independent attempt to break the fixes for the catalogue.
 
 **How it shows.** The embedded catalogue's coordinator freezes, and another is started on an empty folder. When the first wakes, a token that was revoked since works there, later jobs do not exist, and its backups lack those writes.
 
 **Cause.** Nothing deposes a leader with an embedded store. It confirms its lead in its own store, and its reads need no voter.
 
-**The fix to try.** Let it answer only `status` once its nodes have left it. Until then, make sure that a replaced coordinator stays stopped.
+**Fix.** A successor needs more than half of the voters, and nodes go to a blank one only after half a failure timeout and 5 s. So a leader that has not heard half of them for that long draws a stamp, for which every answer waits (`history/touch.rs`). A voter also counts as heard while its machine shows that its process has ended or is paused. Without that, reads would stop whenever most nodes were stopped.
 
-**Test.** `tests/sandboxed/test_replaced_coordinator_still_answers.py`, which is expected to fail.
+**Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_coordinator_that_has_been_replaced_lists_nothing`, and `tests/sandboxed/test_replaced_coordinator_still_answers.py`.
+
+**Cost.** With the embedded store, reads wait once most machines have been off or out of reach for 9 s, as they do after any such pause of the leader while most nodes are down. The list that `give-up` shows waits for no write, so that it can end that wait.
+
+A coordinator that runs on, within reach, while its nodes are restarted on other ports with another `--join`, takes them for stopped. It can be stopped by hand, as the manual asks.

@@ -2,13 +2,10 @@
 
 import signal
 
-import pytest
-
-from .rigs import until, wait_for, write_file
+from .rigs import until, write_file
 from .rigs.loopback import Loopback
 
 
-@pytest.mark.known_issue("replaced-coordinator-still-answers")
 def test_a_replaced_coordinator_does_not_honour_a_token_that_its_successor_has_revoked() -> None:
     cluster = Loopback()
     frozen = cluster.start_coordinator(0, "head0")
@@ -21,8 +18,7 @@ def test_a_replaced_coordinator_does_not_honour_a_token_that_its_successor_has_r
 
     frozen.send_signal(signal.SIGSTOP)
     cluster.start_coordinator(1, "head1")
-    if not wait_for(lambda: new.attempt("token", "revoke", "ann", seconds=30).returncode == 0, 60):
-        return
+    new.run("token", "revoke", "ann")
     frozen.send_signal(signal.SIGCONT)
-    is_refused = wait_for(lambda: old.attempt("jobs", token=ann, seconds=10).returncode != 0, 20, step=2)
+    is_refused = old.attempt("jobs", token=ann, seconds=5).returncode != 0
     assert is_refused, "the old coordinator lists jobs for a revoked token"

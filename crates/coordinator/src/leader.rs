@@ -6,6 +6,7 @@
 
 mod offers;
 mod recall;
+mod touch;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -191,6 +192,7 @@ impl Leadership {
         state.cluster.advance(self.started.elapsed());
         state.cluster.note_room(self.leader.room());
         let acknowledged = state.cluster.history().acknowledged();
+        state.cluster.review_touch();
         let outcome = event(&mut state.cluster);
         let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
         *self.not_lost.lock() = state.cluster.check_not_lost();
@@ -458,13 +460,14 @@ impl Leadership {
             }
             () = release => {}
             () = tick => {}
+            never = self.look_for_a_rival() => match never {},
         }
         // A recall may have ended the term at the last moment.
         if self.leader.deposed().now_or_never().is_some() {
             return Ok(());
         }
         let history = self.state.lock().cluster.check_history();
-        if self.abandon_if_told().await {
+        if self.abandon_if_told().await || self.pass_over_if_outvoted().await {
             return Ok(());
         }
         let may_disown = !self.has_answered.load(Relaxed);

@@ -215,8 +215,12 @@ pub fn start(
                 &leading.workers,
             )
             .await?;
-            *leading.leadership.lock() = Some(leadership);
-            term.await?;
+            *leading.leadership.lock() = Some(leadership.clone());
+            tokio::select! {
+                biased;
+                ended = term => ended?,
+                never = leadership.keep_in_touch(&network) => match never {},
+            }
             *leading.leadership.lock() = None;
         }
     };

@@ -216,7 +216,11 @@ impl Service for Coordinator {
     }
 
     async fn losses(&self, names: &[String]) -> Result<phantom_api::Losses> {
-        self.leadership()?.query(|view, _| crate::queries::losses::losses(view, names)).await
+        // It waits for no write, since one may be waiting for the very nodes that are to be given up.
+        let losses = |cluster: &mut Cluster| {
+            cluster.check(Access::Read).and_then(|()| crate::queries::losses::losses(cluster.view(), names))
+        };
+        self.leadership()?.answer(Access::Status, losses).await
     }
 
     async fn give_up(&self, names: &[String]) -> Result<()> {

@@ -59,7 +59,7 @@ pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Option<Conne
     let dial = |coordinator| async move {
         let mut retry = FIRST_RETRY;
         loop {
-            match greet(node, coordinator).await {
+            match greet(node, coordinator, except.is_some()).await {
                 Ok(Answer::Welcome(connection)) => return Some(connection),
                 Ok(Answer::Retirement) => {
                     warn!("this node has been drained; to have it join again, empty its folder");
@@ -112,7 +112,7 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) -> bool {
 }
 
 /// Opens a session and says hello.
-async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer> {
+async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::io::Result<Answer> {
     let silence = Silence(node.network.silence_timeout());
     let (mut reports, mut orders) = node.network.session(coordinator).await?;
     let is_disk_hung = node.disk.watchdog().verdict() == DiskState::Hung;
@@ -127,6 +127,7 @@ async fn greet(node: &Context, coordinator: &Address) -> std::io::Result<Answer>
         stamp: node.witness.stamp(&node.store),
         clock: node.witness.clock(),
         leased_at: *node.witness.leased_at.lock(),
+        has_leader,
         kept: node.store.number(keeping::KEPT).map(RunId),
         milestones: node.witness.milestones(&node.store),
         epoch: Epoch(node.store.epoch()),

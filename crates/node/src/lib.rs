@@ -131,7 +131,7 @@ pub async fn start(
         tokio::select! {
             biased;
             () = work => {}
-            () = upkeep::run(&node.store) => {}
+            () = upkeep::run(&node) => {}
             () = upkeep::measure_free_space(&node) => {}
             () = memory::release_unwanted_pages(&node) => {}
             () = reshape::tidy(&node) => {}

@@ -25,13 +25,21 @@ const FREE_SPACE_INTERVAL: Duration = Duration::from_secs(1);
 const DELETIONS_AT_ONCE: usize = 4096;
 
 /// Scrubs and compacts the disk for as long as it is polled. It needs no coordinator.
-pub async fn run(store: &Store) {
+pub async fn run(node: &Context) {
+    let store = &node.store;
     let scrub = async {
         loop {
             for blob in store.scrub(SCRUB_BYTES_A_SECOND).await {
                 warn!(%blob, "found damage on the disk");
             }
             sleep(SCRUB_REST).await;
+        }
+    };
+    // A round of the packs may take days, and the tail is small.
+    let scrub_tail = async {
+        loop {
+            sleep(SCRUB_REST).await;
+            node.keeping.scrub(store, SCRUB_BYTES_A_SECOND).await;
         }
     };
     let compact = async {
@@ -60,7 +68,7 @@ pub async fn run(store: &Store) {
             sleep(SCRUB_REST.max(start.elapsed() * ROTTEN_REST).min(LONGEST_ROTTEN_REST)).await;
         }
     };
-    tokio::select! { biased; () = scrub => {}, () = compact => {}, () = retry => {}, () = retry_rotten => {} }
+    tokio::select! { biased; () = scrub => {}, () = scrub_tail => {}, () = compact => {}, () = retry => {}, () = retry_rotten => {} }
 }
 
 /// Keeps the node's figure of its free space up to date, for as long as it is polled.
@@ -72,6 +80,7 @@ pub async fn measure_free_space(node: &Context) {
         let free_space = node.workers.without_queueing().blocking(move || disk.free_space()).await;
         drop(call);
         *node.free_space.lock() = free_space;
+        free_space.inspect(|free| node.keeping.note_room(free.bytes));
         sleep(FREE_SPACE_INTERVAL).await;
     }
 }

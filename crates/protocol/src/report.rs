@@ -50,6 +50,8 @@ pub struct NodeHello {
     pub clock: Duration,
     /// Its latest [lease](crate::Order::Lease), unless it has had none since it started.
     pub leased_at: Option<Duration>,
+    /// Whether it still has a session with another leader, which is silent. It may yet vote there.
+    pub has_leader: bool,
     /// The furthest that came with a stamp.
     pub milestones: Milestones,
     /// How its last process crashed. A kill or a loss of power is no crash.
@@ -124,6 +126,8 @@ pub enum Report {
     Measured(Resource, u64, Option<Speed>),
     /// Its disk has not taken its base, or has dropped writes since. It comes before the [answer](Self::Kept) for that stretch.
     LacksBase,
+    /// Its tail has rotted, or lacks something for which its disk now has room.
+    WantsBase,
     /// Asks where some of a vertex table is.
     Seek(crate::Sought),
 }

@@ -21,7 +21,7 @@ use crate::scrub::Part;
 use crate::sending::{Room, SendLimit};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
-use crate::tail::{Note, Tail};
+use crate::tail::{Note, Scrubbed, Tail};
 use crate::values::Values;
 use crate::version::{FIRST_OWN_PACK, TRIES_AT_VALUES, open_values};
 use crate::withheld::Withheld;
@@ -441,6 +441,23 @@ impl Store {
     /// then goes through the base.
     pub async fn tail(&self, age: usize) -> Result<Option<Vec<Bytes>>> {
         self.blocking(move |inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk, age)?)).await
+    }
+
+    /// Reads the base and the notes since, at about this speed. Says whether they have newly been found damaged, and need another base.
+    pub async fn scrub_tail(&self, bytes_per_second: u64) -> Result<bool> {
+        let mut piece = 0;
+        loop {
+            match self
+                .blocking(move |inner| Ok(inner.tail.lock().scrub(&*inner.pack_store.disk, piece)?))
+                .await?
+            {
+                Scrubbed::Sound(bytes) => {
+                    tokio::time::sleep(Duration::from_secs_f64(bytes as f64 / bytes_per_second as f64)).await
+                }
+                last => return Ok(last == Scrubbed::Spoilt),
+            }
+            piece += 1;
+        }
     }
 
     /// The highest epoch that this node has seen.

@@ -6,7 +6,11 @@
 //! A *base* is a file of notes that stand for all before them. Its name has the number of the first file that it does not stand
 //! for. That file and the later ones are not removed until there is another base, unless the disk is short of room.
 
+mod reserve;
+mod scrub;
+
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -14,6 +18,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+pub(crate) use self::scrub::Scrubbed;
 use crate::disk::{Disk, File};
 use crate::extent::read_steadily;
 
@@ -49,14 +54,20 @@ pub enum Note {
 pub(crate) struct Tail {
     /// The newer file, and where its last durable note ends.
     open: Option<(Box<dyn File>, u64)>,
+    /// The length of each older file that this process has written to, by its number.
+    closed: BTreeMap<u64, u64>,
+    /// The number of the last base that this process has written, and where each of its notes ends.
+    base: Option<(u64, Vec<u64>)>,
     unfinished: Option<UnfinishedBase>,
     /// Whether a base, or a note since, has been given up after the last base was begun.
     lacks_base: bool,
+    has_reserve: bool,
 }
 
 struct UnfinishedBase {
     file: Box<dyn File>,
-    end: u64,
+    /// Where each of its notes ends.
+    ends: Vec<u64>,
     /// The number that it will have.
     number: u64,
 }
@@ -82,22 +93,38 @@ impl Tail {
                 }
             }
         }
-        if latest.is_empty() { Ok(()) } else { self.append(disk, &latest) }
+        if latest.is_empty() {
+            return Ok(());
+        }
+        match self.append(disk, &latest) {
+            Err(error)
+                if matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded) =>
+            {
+                self.draw_on_reserve(disk, end_of(&latest)).or(Err(error))?;
+                self.append(disk, &latest)
+            }
+            outcome => outcome.inspect(|()| self.fill_reserve(disk)),
+        }
     }
 
     fn extend_base(&mut self, disk: &dyn Disk, note: &[u8], is_first: bool, is_last: bool) -> io::Result<()> {
         let mut base = match self.unfinished.take() {
             _ if is_first => {
                 self.lacks_base = false;
-                UnfinishedBase { number: next_number(disk)?, file: disk.create(UNFINISHED_BASE)?, end: 0 }
+                UnfinishedBase {
+                    number: next_number(disk)?,
+                    file: disk.create(UNFINISHED_BASE)?,
+                    ends: Vec::new(),
+                }
             }
             Some(base) => base,
             None => return Ok(()),
         };
-        if base.end + note.len() as u64 > share_of(disk, BASE_SHARE) {
+        let end = base.ends.last().copied().unwrap_or(0);
+        if end + note.len() as u64 > share_of(disk, BASE_SHARE) {
             return Err(io::ErrorKind::StorageFull.into());
         }
-        base.end = write_note(&*base.file, base.end, note)?;
+        base.ends.push(write_note(&*base.file, end, note)?);
         // One sync of the whole would make the keeper seem silent.
         base.file.sync()?;
         if !is_last {
@@ -105,6 +132,8 @@ impl Tail {
             return Ok(());
         }
         disk.rename(UNFINISHED_BASE, &base_name(base.number))?;
+        self.closed = self.closed.split_off(&base.number);
+        self.base = Some((base.number, base.ends));
         disk.sync()?;
         let mut others = numbers(disk, BASE_PREFIX)?.into_iter().filter(|&number| number != base.number);
         others.try_for_each(|number| disk.remove(&base_name(number)))
@@ -116,14 +145,15 @@ impl Tail {
         if self.open.is_none() {
             let (file, end) = open(disk)?;
             // What follows the last sound note may only have been misread, so it is not written over.
-            has_damaged_end = end < file.size()?;
+            has_damaged_end = end < file.size()? && !reserve::has_room_from(&*file, end)?;
             self.open = Some((file, end));
         }
-        if self.open.take_if(|(_, end)| has_damaged_end || *end >= FILE_BYTES).is_some() {
-            disk.rename(FILE, &old_name(next_number(disk)?))?;
+        if self.open.as_ref().is_some_and(|(_, end)| has_damaged_end || *end >= FILE_BYTES) {
+            self.close(disk)?;
             let unfinished = self.unfinished.as_ref().map(|base| base.number);
             let finished = numbers(disk, BASE_PREFIX)?.first().copied();
             let dropped = drop_oldest(disk, finished.or(unfinished))?;
+            self.closed.retain(|&number, _| Some(number) > dropped);
             self.lacks_base |= unfinished.or(finished).is_some_and(|base| dropped >= Some(base));
             self.open = Some(open(disk)?);
         }
@@ -134,17 +164,31 @@ impl Tail {
         disk.check_place()
     }
 
+    /// Gives the newest file a number. If it has vanished, that is left for the scrub to find.
+    fn close(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let end = self.open.take().map(|(_, end)| end);
+        let number = next_number(disk)?;
+        match disk.rename(FILE, &old_name(number)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+            _ => self.closed.extend(end.map(|end| (number, end))),
+        }
+        Ok(())
+    }
+
     /// The notes that can be read in the file that has so many newer ones. After the oldest file come the base's notes, one by one.
     pub fn read(&self, disk: &dyn Disk, age: usize) -> io::Result<Option<Vec<Bytes>>> {
-        let old_names = numbers(disk, OLD_PREFIX)?.into_iter().map(old_name);
-        let names = Vec::from_iter(std::iter::once(FILE.to_owned()).chain(old_names));
+        let old = numbers(disk, OLD_PREFIX)?;
+        let names = Vec::from_iter(std::iter::once(FILE.to_owned()).chain(old.iter().copied().map(old_name)));
+        let base = numbers(disk, BASE_PREFIX)?.first().copied();
         if let Some(name) = names.get(age) {
-            return match disk.open_to_read(name) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Some(Vec::new())),
-                file => notes_in(&*file?).map(Some),
+            // A bad sector in a file that the base stands for must not keep a reader from the base.
+            let is_spare = age > 0 && Some(old[age - 1]) < base;
+            return match disk.open_to_read(name).and_then(|file| notes_in(&*file)) {
+                Err(error) if is_spare || error.kind() == io::ErrorKind::NotFound => Ok(Some(Vec::new())),
+                notes => notes.map(Some),
             };
         }
-        let Some(&number) = numbers(disk, BASE_PREFIX)?.first() else { return Ok(None) };
+        let Some(number) = base else { return Ok(None) };
         nth_note(&*disk.open_to_read(&base_name(number))?, age - names.len())
     }
 }
@@ -223,8 +267,13 @@ fn open(disk: &dyn Disk) -> io::Result<(Box<dyn File>, u64)> {
         file => file?,
     };
     disk.sync()?;
-    let end = notes_in(&*file)?.iter().map(|note| (HEADER_BYTES + note.len()) as u64).sum();
+    let end = end_of(&notes_in(&*file)?);
     Ok((file, end))
+}
+
+/// How many bytes of a file these notes take.
+fn end_of(notes: &[Bytes]) -> u64 {
+    notes.iter().map(|note| (HEADER_BYTES + note.len()) as u64).sum()
 }
 
 /// The notes before the first that is torn or damaged.
@@ -256,11 +305,11 @@ mod tests {
     use crate::MemoryDisk;
     use crate::disk::Fault;
 
-    fn note(number: u8) -> Bytes {
+    pub fn note(number: u8) -> Bytes {
         vec![number; FILE_BYTES as usize / 2].into()
     }
 
-    fn all_notes(tail: &Tail, disk: &MemoryDisk) -> Vec<Bytes> {
+    pub fn all_notes(tail: &Tail, disk: &MemoryDisk) -> Vec<Bytes> {
         let files = Vec::from_iter((0..).map_while(|age| tail.read(disk, age).unwrap()));
         files.into_iter().rev().flatten().collect()
     }
@@ -335,7 +384,7 @@ mod tests {
         assert!(disk.used() < KEPT_BYTES + 2 * FILE_BYTES);
     }
 
-    fn base(name: &str) -> Vec<Note> {
+    pub fn base(name: &str) -> Vec<Note> {
         let part = |part| Note::Base {
             bytes: format!("{name}{part}").into(),
             is_first: part == 0,

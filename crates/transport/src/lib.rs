@@ -27,6 +27,7 @@ mod server;
 mod session;
 mod silence;
 mod sockets;
+mod stopped;
 mod tls;
 mod traffic;
 mod turns;

@@ -51,7 +51,7 @@ pub(crate) enum Purpose {
 /// A process's way to the rest of its cluster. Cheap to clone.
 #[derive(Clone)]
 pub struct Network {
-    sockets: Arc<dyn Sockets>,
+    pub(crate) sockets: Arc<dyn Sockets>,
     /// Absent only where no other process can connect.
     secret: Option<Arc<Secret>>,
     tls: Option<Tls>,

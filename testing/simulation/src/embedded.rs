@@ -16,7 +16,7 @@ use crate::network::HostId;
 use crate::world::FAILURE_TIMEOUT;
 
 /// The node that shares its machine with the coordinator.
-const NEIGHBOUR: HostId = 0;
+pub(crate) const NEIGHBOUR: HostId = 0;
 /// What the operator's clock reads when the world begins.
 const START: Duration = Duration::from_secs(1_800_000_000);
 
@@ -33,15 +33,19 @@ struct Ledger {
     images: Vec<(Memory, MemoryDisk)>,
 }
 
-/// Checks that no job is forgotten but by a restore, no id is used twice and no revoked token works, with no operator's help.
-pub fn embedded_store_storm(seed: u64) -> Result<()> {
-    let client = with_a_result(seed, 2 + seed as usize % 4, |world| {
+/// A cluster of one coordinator, with one job done.
+pub(crate) fn with_embedded_store(seed: u64, machines: usize) -> Result<Client> {
+    with_a_result(seed, machines, |world| {
         world.coordinators().for_each(|host| world.kill(host));
         world.backend.lock().machine = Some(world.machine_of(NEIGHBOUR));
         world.start(world.coordinators().start);
-    })?;
+    })
+}
+
+/// Checks that no job is forgotten but by a restore, no id is used twice and no revoked token works, with no operator's help.
+pub fn embedded_store_storm(seed: u64) -> Result<()> {
     let mut ledger = Ledger {
-        client,
+        client: with_embedded_store(seed, 2 + seed as usize % 4)?,
         jobs: vec!["job".into()],
         last_id: JobId(1),
         valid_token: None,

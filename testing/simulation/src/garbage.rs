@@ -5,16 +5,24 @@ use std::io;
 use phantom_storage::{Disk, MemoryDisk};
 
 const SLOT_BYTES: usize = 4096;
+const RESERVE: &str = "tail.reserve";
+const RESERVE_BYTES: u64 = 256 << 10;
 
 /// The files for which nothing accounts, on the disk of a node that has been started so often.
 ///
-/// No tail grows long here, so one is given a number only by a restart that finds damage at its end. A base is named after
+/// No tail grows long here, so one is given a number only by a restart that finds damage at its end, or when a reserve takes its place. A base is named after
 /// the next such number. Values are set aside only if neither of their slots is sound.
 pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
     let names = disk.list()?;
     let is_there = |number: &usize| names.contains(&format!("tail.{number}"));
-    let tails = (0..starts.saturating_sub(1)).take_while(is_there).count();
-    let mut own = Vec::from(["values", "tail", "tail.base"].map(String::from));
+    let was_reserve = |name: &&String| {
+        name.starts_with("tail")
+            && *name != RESERVE
+            && disk.open_to_read(name).and_then(|file| file.size()).is_ok_and(|size| size >= RESERVE_BYTES)
+    };
+    let tails =
+        (0..starts.saturating_sub(1) + names.iter().filter(was_reserve).count()).take_while(is_there).count();
+    let mut own = Vec::from(["values", "tail", "tail.base", RESERVE].map(String::from));
     own.extend((0..tails).map(|number| format!("tail.{number}")));
     own.extend((0..=tails).map(|number| format!("tail.base.{number}")));
     for name in names.iter().filter(|name| name.starts_with("values.damaged.")) {

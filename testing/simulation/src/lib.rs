@@ -21,6 +21,7 @@ mod copies;
 mod cramped;
 mod embedded;
 mod faults;
+mod forgetting;
 mod garbage;
 mod greetings;
 mod history;
@@ -49,6 +50,10 @@ mod world;
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;
+pub use forgetting::{
+    members_of_the_store_diverge, replaced_coordinator_answers, store_forgets_while_disks_are_full,
+    store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,
+};
 pub use greetings::nodes_return_before_the_store;
 pub use history::{
     accepts_a_batch_that_no_node_has, bases_are_cut_short, cluster_goes_on_without_a_restore,

@@ -4,6 +4,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -23,6 +24,8 @@ const TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Default)]
 pub struct Backend {
     pub memory: Memory,
+    /// What every other member serves instead, if their disks have been put back to different moments.
+    pub diverged: Option<Memory>,
     /// The machine of the only coordinator, if this stands in for its embedded store.
     pub machine: Option<usize>,
     /// Swaps that were sent down a cut link. They arrive when it heals, whoever leads by then.
@@ -53,6 +56,8 @@ impl Backend {
 pub struct Link {
     pub endpoint: Endpoint,
     pub backend: Arc<Mutex<Backend>>,
+    /// The member that it asks.
+    pub member: AtomicUsize,
 }
 
 impl Link {
@@ -66,7 +71,9 @@ impl Link {
 
     async fn request(&self) -> Result<Memory, Error> {
         self.travel(self.endpoint.host, STORE).await?;
-        Ok(self.backend.lock().memory.clone())
+        let backend = self.backend.lock();
+        let diverged = backend.diverged.as_ref().filter(|_| self.member.load(Relaxed).is_multiple_of(2));
+        Ok(diverged.unwrap_or(&backend.memory).clone())
     }
 
     async fn reply<T>(&self, reply: Result<T, Error>) -> Result<T, Error> {
@@ -84,6 +91,10 @@ impl Link {
 impl Store for Link {
     fn is_shared(&self) -> bool {
         self.backend.lock().machine.is_none()
+    }
+
+    fn try_another_member(&self) {
+        self.member.fetch_add(1, Relaxed);
     }
 
     fn head(&self) -> BoxFuture<'_, Result<Option<Bytes>, Error>> {

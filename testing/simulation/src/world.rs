@@ -295,7 +295,8 @@ impl World {
             seed,
             started_at: (self.now() + self.clock_error).as_millis() as u64,
         };
-        let catalogue = Catalogue::new(Link { endpoint, backend: self.backend.clone() });
+        let catalogue =
+            Catalogue::new(Link { member: endpoint.host.into(), endpoint, backend: self.backend.clone() });
         let (coordinator, run) =
             phantom_coordinator::start(config, catalogue, network, listener, Workers::inline());
         if let Some(keep) = self.keep_results {

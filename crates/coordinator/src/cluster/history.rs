@@ -35,7 +35,7 @@ impl Cluster {
 
     /// Says where the catalogue is, before the first event.
     pub fn note_store(&mut self, is_shared: bool) {
-        self.history.note_store(is_shared);
+        self.history.note_store(is_shared, &mut self.cx);
     }
 
     /// Fails with what must happen before a client can have this access.
@@ -85,6 +85,16 @@ impl Cluster {
             self.tables.root.note_use(&self.cx);
         }
         self.history.stamp(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// See [`History::review_touch`].
+    pub fn review_touch(&mut self) {
+        self.history.review_touch(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// Notes that a node has been seen not to run.
+    pub fn note_stopped(&mut self, node: &str) {
+        self.history.note_touch(node, self.cx.now());
     }
 
     /// See [`History::note_sent`].

@@ -65,6 +65,7 @@ impl Cluster {
         }
         let Some(node) = self.members.roster().node_of(session) else { return };
         self.members.note_sign_of_life(node);
+        self.history.note_touch(&self.members.roster().process(node).id, self.cx.now());
         if self.members.bypassed().contains(&node) {
             self.call_off_hedge();
         }
@@ -86,7 +87,7 @@ impl Cluster {
                 self.cx.send(session, Order::Found(found));
             }
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
-            Report::Kept(_) | Report::LacksBase | Report::Permit(_) => {}
+            Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {

@@ -5,7 +5,7 @@
 //! two machines have the write on their disks, in two racks if there are two. A keeper that fails or falls silent is replaced by another node. However slow
 //! they all are, one must have the write, and the leader holds on to what they lack.
 //!
-//! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap, and again whenever the writes since outweigh it.
+//! Between those writes a keeper is sent a [`Base`]: when it is new, after a gap or rot, and again whenever the writes since outweigh it.
 //! It drops only writes that are older than its base, so it does not matter how far etcd goes back. After a gap it counts for
 //! no write until it has its base. One whose disk has no room for a base is still sent the writes, but another is appointed
 //! beside it, and it counts only if no keeper has room. A write goes without a keeper only if every node has failed since it was
@@ -27,7 +27,7 @@ const KEEPERS: usize = 3;
 pub(super) const PATIENCE: Duration = Duration::from_secs(2);
 /// When a keeper whose disk has failed it may be tried again, while enough others are sound.
 const RETRY: Duration = Duration::from_secs(60);
-/// When a keeper that has given up a base is sent the next. Each takes the whole catalogue over its link.
+/// When a keeper that has given up a base is sent the next unasked. Each takes the whole catalogue over its link.
 const BASE_RETRY: Duration = Duration::from_secs(600);
 /// About how much may be on its way to a keeper. It answers for each part, so a large write does not make it seem silent.
 const PART_BYTES: usize = 4 << 20;
@@ -145,10 +145,7 @@ impl Keeper {
         let stretch = tail.since(&mut self.sent.steps, PART_BYTES);
         self.allowance = self.allowance.saturating_sub(stretch.bytes());
         if self.sent.steps - first > stretch.steps() {
-            // No base from before a gap is of use.
-            self.base = None;
-            self.allowance = 0;
-            self.has_gap = true;
+            self.note_gap();
         }
         self.is_midway = self.sent.steps < committed;
         if !self.is_midway {
@@ -156,6 +153,13 @@ impl Keeper {
         }
         let stamp = self.note_sent(&stretch, now).stamp;
         Some(Part { content: Content::Writes(stretch), stamp })
+    }
+
+    /// No base from before a gap is of use.
+    fn note_gap(&mut self) {
+        self.base = None;
+        self.allowance = 0;
+        self.has_gap = true;
     }
 
     /// One part is on its way at a time, so that a write waits behind no more than that.
@@ -294,6 +298,16 @@ impl Keepers {
         if let Some(keeper) = self.keepers.get_mut(&session) {
             keeper.lacks_base = true;
             keeper.has_said_so = true;
+        }
+    }
+
+    /// Takes a keeper's word that it needs another base, and could take one. It counts for no write until it has that.
+    pub fn renew_base(&mut self, session: SessionId) {
+        self.keepers.retain(|&other, keeper| other != session || !keeper.may_be_forgiven());
+        if let Some(keeper) = self.keepers.get_mut(&session) {
+            keeper.note_gap();
+            keeper.kept = Progress::default();
+            keeper.unanswered.iter_mut().for_each(|(progress, _)| *progress = Progress::default());
         }
     }
 

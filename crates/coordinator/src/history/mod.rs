@@ -11,7 +11,8 @@
 //! - [`keepers`] hold the writes themselves, and [`release`] holds back the orders that must wait for them or for the votes;
 //! - [`pending`] says which answers must wait for a write;
 //! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue;
-//! - [`strangers`] tells a new cluster from one that has lost its catalogue altogether.
+//! - [`strangers`] tells a new cluster from one that has lost its catalogue altogether;
+//! - [`touch`] shows that a leader with the embedded store has not been replaced.
 //!
 //! The rules are the same for both stores. The embedded one is on one machine, its *host*, so each write must also be kept
 //! elsewhere. And that store is old only if the host's disk is, so until it is seen to have gone back no other disk is suspected.
@@ -25,6 +26,7 @@ mod sequel;
 mod strangers;
 #[cfg(test)]
 mod tests;
+mod touch;
 mod turnout;
 mod voters;
 
@@ -33,6 +35,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
+use bytes::Bytes;
 use phantom_api::{ErrorKind, Process, Result};
 use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{Order, RunId};
@@ -44,6 +47,7 @@ use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};
 use self::strangers::Strangers;
+use self::touch::Touch;
 pub use self::turnout::Attendee;
 use self::turnout::Turnout;
 use self::voters::{Testimony, Voters};
@@ -61,13 +65,16 @@ const TIME_TO_RESTART: Duration = Duration::from_secs(2);
 /// Each step sends stamps to every node. So among more than `FEW_NODES`, newcomers are gathered for this long for each further one.
 const GATHERING: Duration = Duration::from_millis(5);
 const FEW_NODES: usize = 32;
-/// The name of the mark that a catalogue has from when writes are given back to it until it is sound.
+/// The name of the mark that a catalogue has from when writes are given back to it, or it is moved, until it is sound.
 const RECOVERING: &str = "recovering";
+/// The name under which an embedded catalogue says on which machine and in which folder it was last led.
+const HOME: &str = "home";
 
 /// What a leader's coordinator was started with.
 pub struct Setting {
     /// Where that runs.
     pub place: Voter,
+    pub folder: String,
     /// On how many machines everything is stored.
     pub copies: usize,
     pub failure_timeout: Duration,
@@ -77,6 +84,7 @@ impl Setting {
     pub fn of(config: &Config) -> Self {
         Self {
             place: Voter::of(&config.process),
+            folder: config.process.dir.clone(),
             copies: config.copies,
             failure_timeout: config.failure_timeout,
         }
@@ -111,6 +119,8 @@ struct Loss {
     last_committed: Option<RangeInclusive<RunId>>,
     /// The nodes that have called since, and so have been asked for their tails.
     callers: BTreeSet<String>,
+    /// What those nodes have said that know of no such write.
+    testimonies: BTreeMap<String, Testimony>,
 }
 
 pub struct History {
@@ -118,11 +128,14 @@ pub struct History {
     quorum: Quorum,
     turnout: Turnout,
     strangers: Strangers,
+    touch: Touch,
     setting: Setting,
     /// Whether the store is apart from the coordinator's machine.
     is_shared: bool,
-    /// Whether the catalogue is known to have gone back, and has not been sound since.
+    /// Whether the catalogue is known to have gone back or been moved, and has not been sound since.
     is_recovering: bool,
+    /// Its [`HOME`] when this leader took over.
+    last_home: Option<Bytes>,
     took_over_at: Duration,
     /// When the last step began.
     stepped_at: Duration,
@@ -255,9 +268,11 @@ impl History {
             quorum: Quorum::new(listed, root.latest_stamp()),
             turnout: Turnout::default(),
             strangers: Strangers::default(),
+            touch: Touch::default(),
             setting,
             is_shared: false,
             is_recovering: contents.contains_key(RECOVERING),
+            last_home: contents.get(HOME).cloned(),
             took_over_at: cx.now(),
             stepped_at: cx.now(),
             visible: root.latest_stamp(),
@@ -269,9 +284,20 @@ impl History {
         history
     }
 
-    /// Says where the catalogue is, before the first event.
-    pub fn note_store(&mut self, is_shared: bool) {
+    /// Says where the catalogue is, before the first event. If an embedded one was last led elsewhere, this may be a copy, and the
+    /// original may still have its leader.
+    pub fn note_store(&mut self, is_shared: bool, cx: &mut Context) {
         self.is_shared = is_shared;
+        let home =
+            Bytes::from(serde_json::json!([self.setting.place.machine, self.setting.folder]).to_string());
+        if is_shared || self.last_home.as_ref() == Some(&home) {
+            return;
+        }
+        if let Some(mark) = self.mark_as_recovering().filter(|_| self.last_home.is_some()) {
+            self.is_recovering = true;
+            cx.write(mark);
+        }
+        cx.write(Change::Put(HOME.into(), home));
     }
 
     /// Has a node that has been let in catch up.
@@ -337,6 +363,7 @@ impl History {
         self.turnout.review(up, cx.now(), PATIENCE, self.setting.failure_timeout);
         if let Standing::Unproven(testimonies) = &self.standing
             && are_back
+            && !self.may_yet_hear_strangers(root, cx.now())
             && self.is_proven(testimonies)
         {
             self.become_sound(cx);

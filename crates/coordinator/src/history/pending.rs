@@ -58,7 +58,7 @@ impl Pending {
 
     /// The stamp that must be acknowledged before a client is given an answer of this scope.
     pub fn stamp_for(&self, scope: Scope, history: &History) -> Option<RunId> {
-        self.inherited.max(match scope {
+        self.inherited.max(history.stamp_of_lost_touch()).max(match scope {
             Scope::Everything => history.visible(),
             Scope::Snapshots => self.snapshots,
             Scope::Ending(job) => self.jobs.get(&job).copied().flatten(),

@@ -12,6 +12,8 @@ use crate::tables::Root;
 
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
+/// A running node that has no leader calls again within this time, once its last call has failed or timed out.
+const TIME_TO_CALL: Duration = Duration::from_secs(1);
 /// How many of the nodes that are awaited a message names.
 const MOST_NAMED: usize = 8;
 
@@ -89,17 +91,24 @@ impl History {
         if let Some(stamp) = hello.stamp.filter(|_| hello.cluster.is_some() && !root.has_all_of(hello)) {
             return self.note_loss(Evidence::Stamp, stamp, hello, root);
         }
+        self.touch.note_call(hello, now);
         let longest_age = self.lease() - LEASE_MARGIN + (now - self.took_over_at);
         let testimony = match hello.leased_at {
             _ if hello.cluster.is_none() => Testimony::Blank,
             _ if hello.stamp.is_none() && root.latest_stamp().is_some() => Testimony::Blank,
             None => Testimony::Restarted,
             // A lease proves something only if taking over has deposed the last leader, which may live on with its own store.
-            Some(_) if self.is_recovering => Testimony::Current,
+            Some(_) if self.is_recovering || (!self.is_shared && self.loss().is_some()) => Testimony::Current,
             Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
             Some(_) => Testimony::Current,
         };
-        if let Standing::Unproven(testimonies) = &mut self.standing {
+        // Once the catalogue has gone back no node is let in, so this one would not leave its leader.
+        if hello.has_leader && self.loss().is_some() {
+            return;
+        }
+        if let Standing::Unproven(testimonies) | Standing::GoneBack(Loss { testimonies, .. }) =
+            &mut self.standing
+        {
             let best = testimonies.entry(node.clone()).or_insert(testimony);
             *best = testimony.max(*best);
         }
@@ -113,13 +122,31 @@ impl History {
         kept.inspect(|&kept| self.note_loss(Evidence::KeptWrite, kept, hello, root)).is_some()
     }
 
+    /// The latest stamp that the catalogue lacks, if so many voters lack it too that it was never acknowledged. Unless the cluster
+    /// has gone on without it, every voter is first asked for its tail.
+    pub fn outvoted_stamp(&self) -> Option<RunId> {
+        let loss = self.loss().filter(|loss| loss.evidence == Evidence::Stamp)?;
+        let sets = self.quorum.sets();
+        let is_outvoted =
+            !sets.is_empty() && sets.iter().all(|set| set.outvote_the_rest(&loss.testimonies, |_| true));
+        let has_gone_on = self.latest_shown > Some(loss.furthest);
+        (is_outvoted && (has_gone_on || !self.awaits_a_tail())).then_some(loss.furthest)
+    }
+
     pub(super) fn is_proven(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
         let sets = self.quorum.sets();
         if sets.is_empty() {
-            // A catalogue that has been lost altogether looks like this too, and a node of its machine may have been lost with it.
-            return self.own_machines() >= self.setting.copies;
+            return self.own_machines() > 0;
         }
         sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
+    }
+
+    /// Whether it is too soon to found a cluster on one machine. A catalogue that has been lost altogether looks like a new one,
+    /// and a node of its machine may have been lost with it.
+    pub(super) fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
+        root.milestones().first_use.is_none()
+            && self.own_machines() < self.setting.copies
+            && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL
     }
 
     /// Whether a machine that has restarted may have an old disk while the store has one too.
@@ -139,11 +166,9 @@ impl History {
         };
         match &self.standing {
             Standing::GoneBack(loss) => Some(loss.reason()),
-            Standing::Unproven(_) if self.quorum.sets().is_empty() => Some(format!(
-                "too few machines are up: {} of the {} that show that this catalogue has not taken the place of a lost one",
-                self.own_machines(),
-                self.setting.copies
-            )),
+            Standing::Unproven(_) if self.own_machines() == 0 => Some(
+                "too few machines are up: none has shown that this catalogue has not taken the place of a lost one".into(),
+            ),
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }
@@ -178,8 +203,15 @@ impl History {
             standing => {
                 let last_committed = root.stamps().stamps.back().cloned();
                 let callers = BTreeSet::new();
-                *standing =
-                    Standing::GoneBack(Loss { evidence, furthest: stamp, witness, last_committed, callers });
+                let testimonies = BTreeMap::new();
+                *standing = Standing::GoneBack(Loss {
+                    evidence,
+                    furthest: stamp,
+                    witness,
+                    last_committed,
+                    callers,
+                    testimonies,
+                });
             }
         }
         self.doubt = self.find_doubt();

@@ -50,6 +50,7 @@ impl Release {
     pub fn hear(&mut self, session: SessionId, report: &Report, now: Duration) -> bool {
         match *report {
             Report::LacksBase => self.keepers.note_lack_of_base(session),
+            Report::WantsBase => self.keepers.renew_base(session),
             Report::Kept(is_kept) => self.keepers.hear(session, is_kept, now),
             _ => return false,
         }

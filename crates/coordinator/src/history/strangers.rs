@@ -12,7 +12,7 @@ use phantom_protocol::{ClusterId, NodeHello, RunId};
 /// A node that is turned away calls again within three seconds, so one that is silent for this long has been stopped.
 const SILENCE: Duration = Duration::from_secs(30);
 /// A node that has kept calling for this long has no leader of its own, not even a standby that takes over.
-const LEADERLESS: Duration = Duration::from_secs(5);
+pub const LEADERLESS: Duration = Duration::from_secs(5);
 /// Calls that are further apart than this are of different searches for a leader.
 const LONGEST_PAUSE: Duration = Duration::from_secs(15);
 /// Further machines would change nothing for now, and they keep calling.

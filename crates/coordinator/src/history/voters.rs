@@ -139,9 +139,19 @@ impl Voters {
         decisive?.0
     }
 
+    /// Whether these testimonies [outvote](Self::outvote_the_rest) the rest, or all have spoken, so that waiting can bring nothing.
+    pub fn rule_out_a_loss(
+        &self,
+        testimonies: &BTreeMap<String, Testimony>,
+        may_be_old: impl Fn(&str) -> bool,
+    ) -> bool {
+        self.outvote_the_rest(testimonies, may_be_old)
+            || self.ballots.keys().all(|node| testimonies.contains_key(node))
+    }
+
     /// Whether the voters that have not testified are too few to have acknowledged a write, or to have gone on without the
     /// others, even together with one machine that has come back with an old disk, of those that `may_be_old`.
-    pub fn rule_out_a_loss(
+    pub fn outvote_the_rest(
         &self,
         testimonies: &BTreeMap<String, Testimony>,
         may_be_old: impl Fn(&str) -> bool,
@@ -154,16 +164,14 @@ impl Voters {
         restarted.retain(|machine, _| may_be_old(machine));
         let suspect = restarted.into_values().max().unwrap_or(0);
         let vouching = self.weight_of(|ballot| testimony(ballot) > Some(Testimony::Blank));
-        let is_enough = match self.against_half(vouching - suspect) {
+        match self.against_half(vouching - suspect) {
             Ordering::Greater => true,
             Ordering::Equal => {
                 self.is_indivisible
                     || self.ballots.values().any(|ballot| testimony(ballot) == Some(Testimony::Leased))
             }
             Ordering::Less => false,
-        };
-        // Once all have spoken, waiting can bring nothing.
-        is_enough || self.ballots.values().all(|ballot| testimony(ballot).is_some())
+        }
     }
 
     fn weight_of(&self, counts: impl Fn(&Ballot) -> bool) -> u64 {

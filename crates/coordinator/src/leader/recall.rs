@@ -15,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{ErrorKind, Result};
-use phantom_catalogue::Change;
+use phantom_catalogue::{Change, mark_as_restored};
 use phantom_protocol::{NodeHello, Order, Report, Silence, Term, heartbeat};
 use phantom_transport::{Receiver, Sender};
 use tokio::time::{sleep, timeout};
@@ -113,6 +113,18 @@ impl Leadership {
         let Some(change) = abandonment else { return false };
         warn!("what the catalogue has forgotten is given up, as --abandon-term says");
         let _ = self.leader.recover(vec![change], self.leader.term()).await;
+        true
+    }
+
+    /// Ends the term, and has the next go on without what no node has given back, if that was never acknowledged. Says whether so.
+    /// More disks may be old than the voters allow for, so as after a restore, nothing that the catalogue does not list is deleted.
+    pub(super) async fn pass_over_if_outvoted(&self) -> bool {
+        let Some(stamp) = self.state.lock().cluster.history().outvoted_stamp() else { return false };
+        let term = self.leader.term().max(stamp.term().0);
+        warn!(
+            "a node saw a write that too few voters have for any client to have been told; going on without it"
+        );
+        let _ = self.leader.recover(vec![mark_as_restored(term)], term).await;
         true
     }
 

@@ -15,8 +15,10 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
     let past = PastStamps::rows(stored).filter_map(|(_, past)| past.ok());
     replaced.history.stamps.iter().cloned().map(PastStamps).chain(past).for_each(|past| put(backup, &past));
     if replaced.history.latest() >= root.history.latest() {
-        // The backup's voters may have been replaced since.
-        backup.extend(VotersRecord::rows(stored).map(|(name, _)| (name.clone(), stored[name].clone())));
+        // Nodes may have joined, been drained or lost their votes since the backup.
+        let nodes = NodeRecord::rows(stored).filter(|(_, node)| node.is_ok()).map(|(name, _)| name);
+        let names = VotersRecord::rows(stored).map(|(name, _)| name).chain(nodes);
+        backup.extend(names.map(|name| (name.clone(), stored[name].clone())));
     }
     // The clock may have been ahead at an earlier restore, and is then no bound on the ids that were given out.
     root.jobs = root.jobs.max(replaced.jobs);

@@ -2,6 +2,7 @@
 
 mod copies;
 mod embedded;
+mod forgetting;
 mod greetings;
 mod links;
 mod racks;

@@ -41,13 +41,30 @@ fn begun_anew(machines: usize) -> Rig {
 }
 
 #[test]
-fn a_node_that_was_lost_with_the_catalogue_does_not_make_a_new_cluster() {
-    let mut rig = begun_anew(1);
+fn one_new_node_is_a_new_cluster_until_one_of_an_older_cluster_calls() {
+    for restarts in [false, true] {
+        let mut rig = begun_anew(1);
+        if restarts {
+            rig.change_leader();
+            rig.rejoin(0..1);
+            rig.wait(10);
+        }
+        assert!(rig.cluster.check(Access::Write).is_ok() && rig.cluster.status().waiting.is_none());
+        for _ in 0..4 {
+            rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+            assert!(rig.cluster.check(Access::Read).is_err());
+            rig.wait(2);
+        }
+        assert!(rig.cluster.history().is_adopted());
+    }
+}
+
+#[test]
+fn a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes_can_have_called() {
+    let mut rig = Rig::new(3, None);
+    rig.cut_power(Contents::new(), 1, Config { seed: 2, ..config() });
+    rig.start_with_empty_disk(0);
     assert!(rig.cluster.check(Access::Read).is_err());
-    rig.change_leader();
-    rig.rejoin(0..1);
-    rig.wait(10);
-    assert!(rig.cluster.check(Access::Read).is_err(), "after a restart");
 }
 
 #[test]
@@ -220,4 +237,59 @@ fn giving_up_most_machines_lets_writes_go_on_without_them() {
         rig.act(|cluster| cluster.stop_awaiting(&names)).unwrap();
         assert_eq!(rig.cluster.check(Access::Write).is_ok(), goes_on);
     }
+}
+
+#[test]
+fn half_with_a_lease_cannot_vouch_for_an_embedded_catalogue_that_was_last_led_elsewhere() {
+    for (machine, dir, goes_on) in [("m1", "/a", true), ("m0", "/a", false), ("m1", "/copy", false)] {
+        let mut rig = Rig::new(2, None);
+        for (machine, dir, nodes) in [("m1", "/a", 2), (machine, dir, 1)] {
+            let process = Process { machine: machine.into(), dir: dir.into(), ..config().process };
+            rig.sessions.fill(SessionId(0));
+            rig.lead_on(rig.catalogue.clone(), rig.term + 1, Config { process, ..config() });
+            rig.act(|cluster| cluster.note_store(false));
+            rig.rejoin(0..nodes);
+            rig.wait(60);
+        }
+        assert_eq!(rig.cluster.check(Access::Read).is_ok(), goes_on, "{machine} {dir}");
+    }
+}
+
+#[test]
+fn a_restore_over_a_store_that_can_be_read_forgets_no_drain() {
+    let mut rig = Rig::new(4, None);
+    let mut backup = rig.catalogue.clone();
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    rig.wait(60);
+    assert_eq!(rig.cluster.status().drained, ["n3"]);
+    crate::prepare_restore(&mut backup, &rig.catalogue);
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..4);
+    assert_eq!(rig.cluster.status().drained, ["n3"]);
+}
+
+/// So a rule that made the leader wait in one case would stop the cluster in the other, where only one machine has failed.
+#[test]
+fn two_old_disks_and_a_dead_machine_look_as_if_nothing_had_been_written() {
+    let greetings = [false, true].map(|writes| {
+        let mut rig = Rig::new(5, None);
+        let (catalogue, stamps, milestones) =
+            (rig.catalogue.clone(), rig.stamps.clone(), rig.milestones.clone());
+        rig.silent = 2..4;
+        if writes {
+            rig.issue_token("ann", "hers");
+            assert!(rig.cluster.history().acknowledged() > stamps[0] && rig.stamps[2..4] == stamps[2..4]);
+        }
+        rig.stamps[..2].copy_from_slice(&stamps[..2]);
+        rig.milestones = milestones;
+        rig.silent = 0..0;
+        rig.cut_power(catalogue, 9, config());
+        rig.cluster.note_store(true);
+        let greetings = format!("{:?}", Vec::from_iter((0..4).map(|node| rig.hello(node))));
+        rig.rejoin(0..4);
+        rig.wait(30);
+        assert!(rig.cluster.check(Access::Write).is_ok() && !rig.cluster.tables.tokens.has_user("ann"));
+        greetings
+    });
+    assert_eq!(greetings[0], greetings[1]);
 }

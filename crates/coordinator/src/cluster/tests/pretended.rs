@@ -166,6 +166,7 @@ impl Rig {
             kept: None,
             clock: self.now,
             leased_at: self.leases.get(&node).copied(),
+            has_leader: false,
             milestones: self.stamps[node].and(self.milestones.get(&node).copied()).unwrap_or_default(),
             crash: None,
             is_disk_hung: false,

@@ -175,3 +175,31 @@ fn the_second_of_two_machines_is_tried_again_for_each_write_after_it_has_failed(
         keepers.hear(SessionId(1), false, Duration::ZERO);
     }
 }
+
+#[test]
+fn a_keeper_whose_tail_has_rotted_is_sent_a_base_at_once_and_counts_only_when_it_has_that() {
+    let mut keepers = Keepers::default();
+    let host = Voter::of(&on_machine("a"));
+    let machine = on_machine("b");
+    let supply_and_keep = |keepers: &mut Keepers| {
+        let parts = keepers.supply(&Tail::default(), true, Duration::ZERO);
+        parts.iter().for_each(|(session, _)| keepers.hear(*session, true, Duration::ZERO));
+        parts
+    };
+    keepers.note_commit(RunId(1));
+    keepers.review(Duration::ZERO, |_| true, [(SessionId(0), &machine)].into_iter());
+    supply_and_keep(&mut keepers);
+    keepers.renew_base(SessionId(0));
+    assert!(!keepers.have_apart_from(&host, RunId(1)));
+    assert!(matches!(supply_and_keep(&mut keepers)[..], [(_, Part { content: Content::Base(_), .. })]));
+    assert!(keepers.have_apart_from(&host, RunId(1)));
+}
+
+#[test]
+fn a_keeper_that_has_failed_is_tried_again_as_soon_as_it_has_room() {
+    let mut keepers = Keepers::default();
+    keepers.note_commit(RunId(1));
+    fail_all(&mut keepers);
+    keepers.renew_base(SessionId(4));
+    assert_eq!(supply(&mut keepers, Duration::ZERO), [4]);
+}

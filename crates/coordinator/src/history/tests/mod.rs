@@ -20,22 +20,38 @@ fn no_confirmed_write_is_forgotten_when_an_old_keeper_gives_the_embedded_store_b
     check_model(Store::Recovering);
 }
 
+#[test]
+fn no_restore_brings_a_token_back_or_gives_an_id_out_again() {
+    for store in [Store::Shared, Store::Embedded] {
+        let restores = explore(store, 1500, World::step_with_restores);
+        assert!(restores > 1000);
+    }
+}
+
 fn check_model(store: Store) {
-    let seeds = std::env::var("SEEDS").map_or(6000, |seeds| seeds.parse().expect("SEEDS is a number"));
+    explore(store, 6000, World::step);
+}
+
+/// Returns how many backups were restored.
+fn explore(store: Store, seeds: u64, step: fn(&mut World)) -> u64 {
+    let mut restores = 0;
+    let seeds = std::env::var("SEEDS").map_or(seeds, |seeds| seeds.parse().expect("SEEDS is a number"));
     let mut writes = 0;
     let mut despite_absences = 0;
     for seed in 0..seeds {
         let run = || {
             let mut world = World::new(seed, store);
-            (0..80).for_each(|_| world.step());
+            (0..80).for_each(|_| step(&mut world));
             world
         };
         let world = std::panic::catch_unwind(run).unwrap_or_else(|_| panic!("seed {seed}"));
+        restores += world.operator.map_or(0, |operator| operator.restores);
         writes += world.confirmed.len() as u64;
         despite_absences += world.answers_despite_absences as u64;
     }
     println!("{writes} writes were confirmed, and {despite_absences} answers given while a node was away");
     assert!(writes > 2 * seeds && despite_absences > seeds, "a leader that only waits would pass too");
+    restores
 }
 
 /// Each word is a node: its rack, its machine and a digit. The rack `-` is none.

@@ -5,21 +5,24 @@
 //! With the embedded store that is the host, unless the catalogue is marked as recovering.
 //! Keepers are left out: a leader that finds that it has gone back does nothing more.
 
+mod restores;
+
 use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use phantom_api::Process;
 use phantom_catalogue::{Change, Contents};
-use phantom_protocol::{ClusterId, NodeHello, Order, RunId, Term};
+use phantom_protocol::{ClusterId, Milestones, NodeHello, Order, RunId, Term};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, SeedableRng};
 
+use self::restores::{Operator, Shown};
 use super::super::{Attendee, History, Setting};
 use crate::context::{Context, Effects};
 use crate::ids::SessionId;
 use crate::tables::records::Voter;
-use crate::tables::{Root, Tables};
+use crate::tables::{Root, Tables, Tokens};
 
 const CLUSTER: ClusterId = ClusterId(1);
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(8);
@@ -39,6 +42,7 @@ pub enum Store {
 struct Disk {
     stamp: Option<RunId>,
     term: u64,
+    milestones: Milestones,
 }
 
 #[derive(Default)]
@@ -61,11 +65,14 @@ struct Request {
     writes: Vec<u8>,
     stamp: Option<RunId>,
     confirmed_before: usize,
+    /// With an operator: what else it shows, and how many revocations had been confirmed.
+    shown: Option<(Shown, usize)>,
 }
 
 struct Leader {
     history: History,
     root: Root,
+    tokens: Tokens,
     cx: Context,
     writes: Vec<u8>,
     /// The nodes whose messages arrive.
@@ -92,6 +99,7 @@ pub struct World {
     pub confirmed: Vec<u8>,
     /// How many answers were given by a leader that had not heard every machine.
     pub answers_despite_absences: usize,
+    pub operator: Option<Operator>,
 }
 
 impl World {
@@ -127,6 +135,7 @@ impl World {
             decisive: BTreeSet::new(),
             confirmed: Vec::new(),
             answers_despite_absences: 0,
+            operator: None,
         };
         world.take_over((0..world.nodes.len()).collect());
         world.run_for(3);
@@ -207,23 +216,24 @@ impl World {
     }
 
     fn take_over(&mut self, reaches: BTreeSet<usize>) {
+        self.forgive_a_restore();
         let (contents, term) = self.states.last_mut().expect("there is one");
         // A leader gives way to a higher term if a node has seen one.
         *term = reaches.iter().map(|&node| self.nodes[node].disk.term).fold(*term, u64::max) + 1;
         let last_run = RunId(Term(*term).first_run().0 + self.random.random_range(0..1 << 31));
         let mut cx = Context::new(self.now, 0, last_run);
-        let (Tables { root, .. }, rows) =
+        let (Tables { root, tokens, .. }, rows) =
             Tables::read(contents, Term(*term), Term(0), CLUSTER, &mut cx).unwrap();
         let place = Voter::of(&Process { machine: HOST.into(), ..Process::default() });
-        let setting = Setting { place, copies: 2, failure_timeout: FAILURE_TIMEOUT };
+        let setting = Setting { place, folder: String::new(), copies: 2, failure_timeout: FAILURE_TIMEOUT };
         if self.store == Store::Recovering {
             contents.insert(super::super::RECOVERING.into(), "true".into());
         }
         let mut history = History::new(rows.voters, std::iter::empty(), &root, contents, setting, &mut cx);
-        history.note_store(self.store == Store::Shared);
+        history.note_store(self.store == Store::Shared, &mut cx);
         let writes = contents.get(WRITES).map(|writes| writes.to_vec()).unwrap_or_default();
         let (uncommitted, requests) = Default::default();
-        self.leaders.push(Leader { history, root, cx, writes, reaches, uncommitted, requests });
+        self.leaders.push(Leader { history, root, tokens, cx, writes, reaches, uncommitted, requests });
     }
 
     /// A client reads or writes.
@@ -232,14 +242,21 @@ impl World {
         if !leader.history.is_sound() {
             return;
         }
-        if leader.history.doubt().is_none() && self.random.random_ratio(3, 4) {
+        let writes = leader.history.doubt().is_none() && self.random.random_ratio(3, 4);
+        let shown =
+            self.operator.as_mut().map(|operator| (operator.ask(leader, writes), operator.revocations()));
+        if writes {
             leader.writes.push(self.random.random());
             leader.cx.write(Change::Put(WRITES.into(), leader.writes.clone().into()));
             leader.history.stamp(&mut leader.root, &mut leader.cx);
         }
         let confirmed_before = self.confirmed.len();
-        let request =
-            Request { writes: leader.writes.clone(), stamp: leader.history.visible(), confirmed_before };
+        let request = Request {
+            writes: leader.writes.clone(),
+            stamp: leader.history.visible(),
+            confirmed_before,
+            shown,
+        };
         leader.uncommitted.push_back((leader.cx.take_effects(), Some(request)));
     }
 
@@ -317,14 +334,14 @@ impl World {
     /// A node calls the present leader, unless that one has it already.
     fn call(&mut self, number: usize) {
         let last = self.leaders.len() - 1;
-        let Leader { history, root, cx, reaches, .. } = &mut self.leaders[last];
+        let Leader { history, root, tokens, cx, reaches, writes, .. } = &mut self.leaders[last];
         let node = &mut self.nodes[number];
         let is_known = node.attendee(last).is_some() && history.turnout.is_up(&node.process.id);
         if is_known || !reaches.contains(&number) || node.disk.term > root.term().0 {
             return;
         }
         if history.is_sound() && node.stamp_shown().is_some_and(|stamp| !root.stamps().knows(stamp)) {
-            // The leader would stop until the operator gave that write up. Had it been confirmed, the next answer would show that.
+            // The leader would go on without that write. Had it been confirmed, the next answer would show that.
             node.old_disks.retain(|disk| disk.stamp.is_none_or(|stamp| root.stamps().knows(stamp)));
             node.disk.stamp = node.old_disks.iter().filter_map(|disk| disk.stamp).max();
             node.stamp = None;
@@ -342,13 +359,21 @@ impl World {
             kept: None,
             clock: self.now,
             leased_at: node.leased_at,
-            milestones: Default::default(),
+            has_leader: node.session.is_some_and(|(leader, _)| leader != last),
+            milestones: node.disk.milestones,
             crash: None,
             is_disk_hung: false,
             stock: Default::default(),
         };
         history.take_testimony(&hello, root, self.now);
+        assert!(
+            history.outvoted_stamp().is_none() || writes.starts_with(&self.confirmed),
+            "a confirmed write is passed over"
+        );
         if history.check().is_ok() {
+            if root.learn_from(&hello, cx) {
+                tokens.revoke_all(cx);
+            }
             self.sessions += 1;
             node.session = Some((last, SessionId(self.sessions)));
             node.orders.clear();
@@ -401,13 +426,16 @@ impl World {
         match node.orders.pop_front() {
             None => return false,
             Some(Order::Lease(clock)) => node.leased_at = Some(clock),
-            Some(Order::Stamp(stamp, _)) => {
+            Some(Order::Stamp(stamp, milestones)) => {
                 node.stamp = node.stamp.max(Some(stamp));
                 if !node.is_disk_stuck {
                     if node.stamp > node.disk.stamp {
                         node.old_disks.push(node.disk);
                     }
                     node.disk.stamp = node.stamp_shown();
+                    let own = &mut node.disk.milestones;
+                    own.revocation = own.revocation.max(milestones.revocation);
+                    own.last_id = own.last_id.max(milestones.last_id);
                     node.furthest = node.furthest.max(node.disk.stamp);
                     if self.leaders[index].history.hear(&node.process.id, stamp, self.now) {
                         self.review(index);
@@ -423,14 +451,17 @@ impl World {
     /// Answers the clients whose stamps are acknowledged, and checks that all that was ever confirmed is one history.
     fn answer(&mut self, index: usize) {
         let is_present = index + 1 == self.leaders.len();
-        let Leader { history, requests, .. } = &mut self.leaders[index];
-        for Request { writes, confirmed_before, .. } in
+        let Leader { history, requests, root, .. } = &mut self.leaders[index];
+        for Request { writes, confirmed_before, shown, .. } in
             requests.extract_if(.., |it| it.stamp <= history.acknowledged())
         {
             assert!(
                 writes.starts_with(&self.confirmed[..confirmed_before]),
                 "a confirmed write is forgotten"
             );
+            if let (Some(operator), Some((shown, revocations))) = (&mut self.operator, shown) {
+                operator.check(shown, revocations, root.term());
+            }
             if writes.starts_with(&self.confirmed) {
                 self.confirmed = writes;
             } else {

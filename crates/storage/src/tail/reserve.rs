@@ -1,0 +1,69 @@
+//! Room that a tail puts by, so that the writes which free a full disk can be kept too.
+//!
+//! It is a file of zeros, which takes the place of the newest file when that cannot grow. Zeros end a file's notes.
+
+use std::io;
+
+use super::{FILE, Tail};
+use crate::disk::{Disk, File};
+
+const RESERVE: &str = "tail.reserve";
+const RESERVE_BYTES: usize = 256 << 10;
+
+impl Tail {
+    /// Puts room by, unless there is some or the disk has none.
+    pub(super) fn fill_reserve(&mut self, disk: &dyn Disk) {
+        let is_whole = |file: Box<dyn File>| file.size().is_ok_and(|size| size == RESERVE_BYTES as u64);
+        let fill = |file: Box<dyn File>| file.write_at(0, &vec![0; RESERVE_BYTES]).and_then(|()| file.sync());
+        self.has_reserve = self.has_reserve
+            || disk.open(RESERVE).is_ok_and(is_whole)
+            || disk.create(RESERVE).and_then(fill).and_then(|()| disk.sync()).is_ok();
+    }
+
+    /// Makes the reserve the newest file, unless it is too small for so many `bytes`.
+    pub(super) fn draw_on_reserve(&mut self, disk: &dyn Disk, bytes: u64) -> io::Result<()> {
+        if bytes > RESERVE_BYTES as u64 {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let reserve = disk.open(RESERVE)?;
+        self.close(disk)?;
+        self.has_reserve = false;
+        disk.rename(RESERVE, FILE)?;
+        disk.sync()?;
+        self.open = Some((reserve, 0));
+        Ok(())
+    }
+}
+
+/// Whether this file was a reserve, and is unused from `end` on.
+pub(super) fn has_room_from(file: &dyn File, end: u64) -> io::Result<bool> {
+    if file.size()? != RESERVE_BYTES as u64 {
+        return Ok(false);
+    }
+    let mut rest = vec![0; RESERVE_BYTES - end as usize];
+    file.read_at(end, &mut rest)?;
+    Ok(rest.iter().all(|&byte| byte == 0))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Note;
+    use super::super::tests::all_notes;
+    use super::*;
+    use crate::MemoryDisk;
+    use crate::disk::Fault;
+
+    #[test]
+    fn a_full_disk_takes_notes_across_restarts_and_again_after_it_has_had_room() {
+        let disk = MemoryDisk::default();
+        let mut kept = Vec::new();
+        for fault in [None, Some(Fault::Full), Some(Fault::Full), None, Some(Fault::Full), Some(Fault::Full)]
+        {
+            disk.set_fault(fault);
+            let note = bytes::Bytes::from(vec![kept.len() as u8; RESERVE_BYTES / 3]);
+            Tail::default().keep(&disk, vec![Note::Latest(note.clone())]).unwrap();
+            kept.push(note);
+            assert!(all_notes(&Tail::default(), &disk.after_power_loss(0)) == kept);
+        }
+    }
+}

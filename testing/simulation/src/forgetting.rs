@@ -1,0 +1,119 @@
+//! Ways to forget a write that take more than a store that goes back: rot, full disks, absences and a second coordinator.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use futures::FutureExt;
+use phantom_api::{ProcessState, Service};
+use phantom_catalogue::Memory;
+use phantom_storage::disk::Fault;
+use phantom_storage::{Disk, MemoryDisk};
+use rand::Rng;
+
+use crate::client::Client;
+use crate::embedded::{NEIGHBOUR, with_embedded_store};
+use crate::history::{begin_to_submit, go_back, names_of_jobs, submit, with_a_result};
+use crate::store::Backend;
+use crate::world::{FAILURE_TIMEOUT, Role};
+
+/// Flips a bit in the only tail that is apart from the embedded store. A minute later a batch is taken, and the store's machine is
+/// lost. Returns the jobs that are there in the end.
+pub fn tail_rots(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_embedded_store(seed, 2)?;
+    let tail = client.world.disks[1].open("tail")?;
+    let offset = client.world.random.random_range(0..tail.size()?);
+    let mut byte = [0];
+    tail.read_at(offset, &mut byte)?;
+    tail.write_at(offset, &[byte[0] ^ 1])?;
+    client.wait(Duration::from_secs(60))?;
+    submit(&mut client, "later")?;
+    client.world.disks[NEIGHBOUR] = MemoryDisk::default();
+    go_back(&mut client.world, Memory::default());
+    // The embedded store has only one coordinator.
+    client.world.kill(client.world.coordinators().start + 1);
+    names_of_jobs(&mut client)
+}
+
+/// Has the store forget a batch that was taken while every disk was full. Returns the jobs that are there in the end.
+pub fn store_forgets_while_disks_are_full(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 2 + seed as usize % 4, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    client.world.disks.iter().for_each(|disk| _ = disk.set_fault(Some(Fault::Full)));
+    submit(&mut client, "later")?;
+    go_back(&mut client.world, old);
+    names_of_jobs(&mut client)
+}
+
+/// Has the store forget a batch that only two machines of seven saw. They return when the others have taken another, perhaps with
+/// a second power cut. Returns the jobs that are there once all nodes are up.
+pub fn witnesses_of_an_unanswered_batch_return_late(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 7, |_| {})?;
+    client.wait(FAILURE_TIMEOUT)?;
+    let old = client.world.backend.lock().memory.copy();
+    (2..7).for_each(|host| client.world.cut_power(host));
+    begin_to_submit(&client.world, "unanswered")?;
+    client.wait(FAILURE_TIMEOUT)?;
+    go_back(&mut client.world, old);
+    (0..2).for_each(|host| client.world.cut_power(host));
+    submit(&mut client, "later")?;
+
+    let world = &mut client.world;
+    if seed.is_multiple_of(2) {
+        world.hosts().for_each(|host| world.cut_power(host));
+    }
+    world.hosts().for_each(|host| world.start(host));
+    client.wait(8 * FAILURE_TIMEOUT)?;
+    let status = client.call(|service| async move { service.status().await })??;
+    ensure!(status.voters.len() == 7, "only {:?} vote", status.voters);
+    names_of_jobs(&mut client)
+}
+
+/// Empties the store while every process runs on. Returns the jobs that are there in the end.
+pub fn store_is_emptied(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 2 + seed as usize % 4, |_| {})?;
+    client.world.backend.lock().memory = Memory::default();
+    submit(&mut client, "later")?;
+    names_of_jobs(&mut client)
+}
+
+/// Puts some members of the store back in a power cut, so that each coordinator leads a catalogue of its own. In the end one must stand
+/// by for the other, and take over when that is lost. Returns the jobs that are there then.
+pub fn members_of_the_store_diverge(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 2 + seed as usize % 4, |_| {})?;
+    let old = client.world.backend.lock().memory.copy();
+    submit(&mut client, "later")?;
+    client.world.backend.lock().diverged = Some(old);
+    let new = client.world.backend.lock().memory.copy();
+    go_back(&mut client.world, new);
+    client.wait(15 * FAILURE_TIMEOUT)?;
+    let status = client.call(|service| async move { service.status().await })??;
+    let are_all_up = status.coordinators.iter().all(|coordinator| coordinator.state == ProcessState::Up);
+    ensure!(are_all_up && status.waiting.is_none(), "the cluster is not whole: {:?}", status.waiting);
+    client.world.cut_power(client.preferred);
+    names_of_jobs(&mut client)
+}
+
+/// Pauses the coordinator of an embedded store until another, on an empty one, has taken a batch. Returns whether the first lists
+/// the jobs or the snapshots afterwards, for a client that has been waiting or for one that comes later.
+pub fn replaced_coordinator_answers(seed: u64) -> Result<bool> {
+    let mut client = with_embedded_store(seed, 2 + seed as usize % 4)?;
+    let world = &mut client.world;
+    let old = world.coordinators().start;
+    world.processes[old].as_mut().context("it runs")?.host.pause();
+    world.backend = parking_lot::Mutex::new(Backend { machine: Some(old + 1), ..Backend::default() }).into();
+    world.start(old + 1);
+    submit(&mut client, "later")?;
+    client.world.processes[old].as_mut().context("it runs")?.host.resume();
+    Ok(lists_anything(&mut client, old)? || lists_anything(&mut client, old)?)
+}
+
+fn lists_anything(client: &mut Client, coordinator: usize) -> Result<bool> {
+    let process = client.world.processes[coordinator].as_ref().context("it runs")?;
+    let Role::Coordinator(service) = &process.role else { unreachable!("it is a coordinator's host") };
+    let service = service.clone();
+    let answer = process.host.runtime.spawn(async move {
+        service.graphs(None).await.is_ok() || service.job_page(None, Default::default()).await.is_ok()
+    });
+    client.wait(5 * FAILURE_TIMEOUT)?;
+    Ok(answer.now_or_never().context("it neither answers nor refuses")??)
+}

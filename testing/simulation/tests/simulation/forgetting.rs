@@ -1,0 +1,45 @@
+//! Rot, full disks, absences and a second coordinator make the cluster forget nothing.
+
+use std::fmt::Debug;
+
+use phantom_simulation::{
+    members_of_the_store_diverge, replaced_coordinator_answers, store_forgets_while_disks_are_full,
+    store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,
+};
+
+fn check<T: PartialEq<U> + Debug, U: Debug>(scenario: fn(u64) -> anyhow::Result<T>, expected: U) {
+    for seed in 0..8 {
+        let outcome = scenario(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert_eq!(outcome, expected, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_batch_that_is_taken_after_a_tail_has_rotted_outlives_the_coordinators_machine() {
+    check(tail_rots, ["job", "later"]);
+}
+
+#[test]
+fn a_batch_that_is_taken_while_every_disk_is_full_is_given_back() {
+    check(store_forgets_while_disks_are_full, ["job", "later"]);
+}
+
+#[test]
+fn a_write_that_was_never_acknowledged_stops_no_coordinator() {
+    check(witnesses_of_an_unanswered_batch_return_late, ["job", "later"]);
+}
+
+#[test]
+fn a_store_that_is_emptied_under_running_coordinators_gets_the_catalogue_back() {
+    check(store_is_emptied, ["job", "later"]);
+}
+
+#[test]
+fn a_cluster_becomes_whole_though_the_members_of_its_store_differ() {
+    check(members_of_the_store_diverge, ["job", "later"]);
+}
+
+#[test]
+fn a_coordinator_that_has_been_replaced_lists_nothing() {
+    check(replaced_coordinator_answers, false);
+}
