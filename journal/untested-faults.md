@@ -45,13 +45,14 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - A repeated `submit --key --wait` exits with 0 although its results are lost.
 - One UUID in two cases counts as two where an aggregate compares an edge's ends. A column with a comma in its name cannot be given to `--with`.
 - The bound of `leiden` is likely and not certain.
+- A weighted `pagerank` fails if one pair's weight reaches the largest float, even outside its `where`. `--path-to` of timed `cycles` fails for a time outside the years 0 to 9999.
+- A layout that does not fit is refused with its own figure, and a job may then ask for more.
 - Some messages mislead: `--path-to` after a `revoke`, and a withheld snapshot that is called lost.
 
 ## Progress and memory
 
-- A job that does not fit beside the operator's load waits for its end.
 - [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s, and a line that is logged to a frozen disk can silence a node.
-- [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Work that was admitted can be stopped at the limit.
+- [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Admission counts neither the tables of packs nor the ids that a job looks up, so such work may be stopped at the limit. Searches and filters on ids of 600 bytes were not, in half of the estimated memory.
 - Three machines that slowly lose S3 in turn fail a load or an export.
 - Machines that are cut from their peers are called slow.
 - A load's peak rose by a fifth for [an unknown reason](estimate.md), and a node grew by 8 MiB [over 365 nights](soak.md).

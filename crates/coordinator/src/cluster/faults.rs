@@ -59,6 +59,9 @@ impl Cluster {
             (&Work::Layout(snapshot), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if !group.spans_ring() => {
                 self.enlarge_groups(run, snapshot);
             }
+            (&Work::Pass(id), Fault::NoRoom(_)) if !group.spans_ring() => {
+                self.enlarge_groups(run, self.passes[id].record.snapshot);
+            }
             _ if self.is_excused(&work, fault) => self.recover_from(fault, node, &group),
             (&Work::Pass(id), Fault::RefusedCheckpoint(_)) => {
                 // Another attempt may have committed a checkpoint of its own since this one began.

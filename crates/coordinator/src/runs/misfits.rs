@@ -75,6 +75,9 @@ impl Refit {
     pub fn after(view: View, job: JobId, misfit: Misfit) -> Option<Self> {
         let snapshot = view.tables.jobs[job].snapshot;
         let graph = &view.tables.snapshots.get(snapshot)?.graph;
+        // A layout lacks the smallest nodes of its floor if there were no shards left for them.
+        let misfit =
+            Misfit { floor: misfit.floor.min(floor_of(view, snapshot).unwrap_or(u64::MAX)), ..misfit };
         let mut misfits = view.runs.floors.misfits.get(&job).cloned().unwrap_or_default();
         misfits.add(misfit);
         let has_room = |floor, ring: &Ring| sizing::layout(graph, ring.nodes().len()).build_peak <= floor;
@@ -101,6 +104,10 @@ impl Floors {
 
 /// The nodes that a snapshot's next layout over the ring is to have.
 pub fn ring_for(view: View, snapshot: RunId) -> Ring {
-    let refit = view.runs.floors.refits.get(&snapshot).filter(|refit| view.tables.jobs.is_open(refit.job));
-    view.members.ring_from(refit.map_or(0, |refit| refit.floor))
+    view.members.ring_from(floor_of(view, snapshot).unwrap_or(0))
+}
+
+fn floor_of(view: View, snapshot: RunId) -> Option<u64> {
+    let refit = view.runs.floors.refits.get(&snapshot)?;
+    view.tables.jobs.is_open(refit.job).then_some(refit.floor)
 }

@@ -66,3 +66,36 @@ fn a_load_that_does_not_fit_on_a_small_machine_is_tried_without_it() {
     rig.wait(1);
     assert_eq!(members(&rig.loads), [0, 1, 2]);
 }
+
+#[test]
+fn a_job_that_fits_nowhere_fails_although_the_smallest_machine_is_given_no_shard() {
+    let mut rig = Rig::new(40, Some(LARGE));
+    rig.spots = 2..40;
+    rig.hand_over();
+    rig.wait(70);
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.wait(1);
+    let idle = (0..40).find(|node| !members(&rig.passes).contains(node)).unwrap();
+    rig.finish();
+    rig.kill(idle);
+    rig.memory = Some(LARGE / 2);
+    rig.start(idle);
+    rig.wait(70);
+    rig.act(|cluster| cluster.runs.drop_layouts_where(|_| true, cluster.members.roster(), &mut cluster.cx));
+    rig.census.vertices = 1 << 30;
+    rig.submit_to("h", vec![lone(1, "ann")], 1);
+    rig.wait(1);
+    assert_eq!(rig.job(2).state, JobState::Failed);
+}
+
+#[test]
+fn a_job_with_more_edges_than_a_groups_nodes_can_number_runs_on_the_whole_ring() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", vec![lone(0, "ann")], 2);
+    let (run, orders) = rig.pass();
+    assert_eq!(orders.len(), 2);
+    rig.tell(members(&rig.passes)[0], Report::Run(run, Event::Failed(Fault::NoRoom("too many".into()))));
+    rig.wait(60);
+    assert_eq!(members(&rig.passes), [0, 1, 2, 3], "{:?}", rig.job(1));
+}

@@ -57,6 +57,16 @@ fn the_operators_load_is_left_to_end_if_it_can_keep_nothing() {
     assert_eq!(working.errands[load].attempts, 1);
 }
 
+/// See `journal/bugs/operators-load-blocks-jobs.md`.
+#[test]
+#[should_panic = "the job has had no turn"]
+fn a_job_that_does_not_fit_beside_the_operators_load_gets_a_turn() {
+    let mut working = with_a_result();
+    working.begin_load_of(None, 0, 1000);
+    let job = working.submit("g", vec![(large(0, "visitor"), 1)], 0);
+    assert!(working.seconds_until_done(job, PROMISED + TIME_TO_KEEP).is_some(), "the job has had no turn");
+}
+
 #[test]
 fn what_fits_runs_beside_a_users_load_that_a_larger_job_waits_for() {
     let mut working = with_a_result();
