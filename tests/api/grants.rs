@@ -152,6 +152,11 @@ fn an_edge_column_that_is_excepted_is_left_out_of_rows_and_cannot_pick_them() ->
     ] {
         payroll.with_job(payroll.eve("submit wages"), job)?.fail(&["`wage` has not been granted"])?;
     }
+    let submit = |job| payroll.with_job(payroll.eve("submit wages"), job);
+    let used = id_of_job(submit(json!({"algorithm": "degree"}))?)?;
+    let misspelt = json!({"algorithm": "aggregate", "uses": {"d": used}, "values": {"v": "sum(other.d.in_degree * mnth)"}});
+    let refusal = submit(misspelt)?.fail(&["mnth"])?.stderr;
+    ensure!(!refusal.replace("wages", "").contains("wage"), "{refusal}");
     Ok(())
 }
 
@@ -255,4 +260,67 @@ fn a_restore_keeps_grants_and_brings_no_revoked_one_back() -> Result<()> {
     // Without the store only the nodes know of the revocation.
     assert_eq!(restore(true)?, [""; 0]);
     Ok(())
+}
+
+#[test]
+fn a_download_link_ends_with_any_right_of_its_user_and_with_nobody_elses() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let job = id_of_job(payroll.with_job(payroll.operator("submit payroll"), json!({"algorithm": "cc"}))?)?;
+    payroll.operator("token issue bob").succeed()?;
+    for (command, ends_it) in [
+        ("token revoke bob", false),
+        ("grant payroll --user eve --except tax_number", true),
+        ("revoke payroll --user eve", true),
+        ("token revoke eve", true),
+    ] {
+        payroll.operator("grant payroll --user eve").succeed()?;
+        let path = format!("/v1/jobs/{job}/result?with=tax_number");
+        let manifest = payroll.site.send(Some(&payroll.eve), "GET", &path, "")?.json()?;
+        let mut chunks = manifest["parts"].as_array().into_iter().flatten().map(|part| &part["with"][0][0]);
+        let chunk = chunks.find(|chunk| !chunk.is_null()).context("the column has no chunk")?;
+        let is_refused = || anyhow::Ok(serde_json::from_slice::<phantom_api::Error>(&fetch(chunk)?).is_ok());
+        ensure!(!is_refused()?, "before `{command}`");
+        payroll.operator(command).succeed()?;
+        ensure!(is_refused()? == ends_it, "after `{command}`");
+    }
+    Ok(())
+}
+
+#[test]
+fn rows_come_from_a_users_snapshot_only_for_those_who_name_its_loader() -> Result<()> {
+    let payroll = Payroll::start()?;
+    payroll.eve("load night").path("--edges", payroll.site.path("open/edges.csv")).succeed()?;
+    payroll.operator("edges night --at 1").fail(&["--loaded-by eve"])?;
+    payroll.operator("edges night --at 1 --loaded-by eve").succeed()?;
+    payroll.eve("edges night --at 1").succeed().map(drop)
+}
+
+#[test]
+fn a_cycle_is_traced_on_a_snapshot_that_has_given_up_its_name() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let file = payroll.site.path("open/ring.csv");
+    fs::write(&file, "src,dst\n1,2\n2,3\n3,1\n")?;
+    payroll.eve("load night").path("--edges", &file).succeed()?;
+    let job = id_of_job(
+        payroll.with_job(payroll.eve("submit night"), json!({"algorithm": "cycles", "max_length": 3}))?,
+    )?;
+    payroll.operator("load night").path("--edges", payroll.site.path("open/edges.csv")).succeed()?;
+    payroll.eve(&format!("result {job} --path-to 1")).succeed().map(drop)
+}
+
+#[test]
+fn a_wait_is_not_answered_once_its_token_is_revoked() -> Result<()> {
+    let payroll = Payroll::start()?;
+    let endless =
+        json!({"name": "endless", "user": "eve", "algorithm": "pagerank", "iterations": 1_000_000_000});
+    fs::write(payroll.site.path("endless.jsonl"), endless.to_string())?;
+    let batch: Value = payroll.operator("submit payroll").arg(payroll.site.path("endless.jsonl")).json()?;
+    let path = format!("/v1/batches/{}?wait=60", batch["id"]);
+    std::thread::scope(|scope| {
+        let wait = scope.spawn(|| payroll.site.send(Some(&payroll.eve), "GET", &path, ""));
+        payroll.operator("token revoke eve").succeed()?;
+        payroll.operator(&format!("cancel --batch {}", batch["id"])).succeed()?;
+        assert_eq!(wait.join().expect("it does not panic")?.status, 401);
+        Ok(())
+    })
 }

@@ -54,6 +54,7 @@ mod open_loads;
 mod outlet;
 mod pass;
 mod probe;
+mod questions;
 mod reports;
 mod reshape;
 mod routes;
@@ -179,11 +180,6 @@ impl Node {
         }
     }
 
-    /// Whether some call to its disk has been under way for seconds.
-    pub fn is_disk_stalled(&self) -> bool {
-        self.0.disk.watchdog().verdict() != phantom_protocol::DiskState::Answering
-    }
-
     /// Whether it was ever told to resume a pass from a checkpoint of another build, or of another pass.
     pub fn has_refused_a_checkpoint(&self) -> bool {
         self.0.has_refused_a_checkpoint.load(Relaxed)
@@ -226,6 +222,13 @@ pub async fn copy_store(
 
 #[async_trait]
 impl Blobs for Node {
+    async fn is_permitted(&self, permit: &str) -> phantom_api::Result<bool> {
+        let asked = self.0.permits.lock().ask(phantom_protocol::Report::Permit(permit.into()));
+        asked
+            .await
+            .ok_or_else(|| ErrorKind::Unavailable.because("no leader can say whether the link still holds"))
+    }
+
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
     async fn read(&self, name: &str, offset: u64, most: usize) -> phantom_api::Result<(Bytes, u32)> {

@@ -3,8 +3,10 @@
 //! The coordinator decides where replicas belong. This module only carries that out: it fetches a blob from any node
 //! that has it, copies shards to this node, and deletes spare replicas once the others have been verified.
 
+use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
@@ -13,8 +15,9 @@ use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
+use tokio::time::Instant;
 
-use crate::race::{FETCHED_AT_ONCE, Race};
+use crate::race::{FETCHED_AT_ONCE, HEDGE_DELAY, Pace, Race};
 use crate::service::{self, Get, List, Operation, Verify};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
@@ -24,6 +27,13 @@ const COPIES_AT_ONCE: usize = 4;
 /// A repair puts no more blobs into one pack, unless one shard has more. The pack's table is in memory while it is written.
 const BLOBS_PER_PACK: u64 = 32_768;
 
+/// For how long a holder that has been overtaken is asked last. It may be cut off from this node alone, which the leader does
+/// not know, and would otherwise delay every blob.
+const ASKED_LAST_FOR: Duration = Duration::from_secs(10);
+
+/// How often a blob is asked for in all, while others arrive.
+const FETCH_TRIES: u32 = 4;
+
 /// A node's access to all stores in the cluster, its own included. Cheap to clone.
 #[derive(Clone)]
 pub struct Replicas {
@@ -32,17 +42,32 @@ pub struct Replicas {
     client: Client,
     /// The holders that are asked last.
     avoided: Arc<Mutex<Arc<[Address]>>>,
+    /// When each holder was last overtaken by one that was asked after it.
+    overtaken: Arc<Mutex<BTreeMap<Address, Instant>>>,
+    pace: Arc<Pace>,
 }
 
 impl Replicas {
     /// `address` is the name under which `store` appears in lists of holders.
     pub fn new(store: Store, address: Address, client: Client) -> Self {
-        Self { store, address, client, avoided: Arc::default() }
+        Self {
+            store,
+            address,
+            client,
+            avoided: Arc::default(),
+            overtaken: Arc::default(),
+            pace: Arc::default(),
+        }
     }
 
     /// From now on asks these nodes for a blob only after its other holders, in work that is under way too.
     pub fn avoid(&self, nodes: Arc<[Address]>) {
         *self.avoided.lock() = nodes;
+    }
+
+    /// How quickly other nodes have lately answered this one's fetches.
+    pub fn pace(&self) -> &Pace {
+        &self.pace
     }
 
     /// Begins to store blobs on behalf of `epoch`.
@@ -52,18 +77,28 @@ impl Replicas {
 
     /// Reads a blob from this node if it can, and otherwise from the first of `holders` to deliver.
     pub async fn fetch(&self, id: BlobId, holders: &[Address]) -> Result<Bytes, Failure> {
-        match self.store.get_with_room(id).await {
-            Ok(bytes) => Ok(bytes),
-            Err(error) => {
-                let race = Race::default();
-                let fetch = |holder| self.fetch_from(holder, id, &race);
-                Ok(self.first_answer(holders, self.local_failure(error), &race, fetch).await?.1)
+        let local_failure = match self.store.get_with_room(id).await {
+            Ok(bytes) => return Ok(bytes),
+            Err(error) => self.local_failure(error),
+        };
+        let mut tries = 0;
+        loop {
+            tries += 1;
+            let asked_at = Instant::now();
+            let race = Race::new(&self.pace);
+            let fetch = |holder| self.fetch_from(holder, id, &race);
+            let outcome = self.first_answer(holders, local_failure.clone(), &race, fetch).await;
+            // On a full link one connection can starve while the others carry blobs, and then the work is making progress.
+            let has_starved =
+                is_unreachable(&outcome) && self.pace.has_answer_since(asked_at + 2 * HEDGE_DELAY);
+            if !has_starved || tries == FETCH_TRIES {
+                return Ok(outcome?.1);
             }
         }
     }
 
     /// A large blob comes in slices, so that it is not taken for a slow holder's and fetched twice.
-    async fn fetch_from(&self, holder: &Address, id: BlobId, race: &Race) -> Result<Bytes, Failure> {
+    async fn fetch_from(&self, holder: &Address, id: BlobId, race: &Race<'_>) -> Result<Bytes, Failure> {
         let mut slice = self.slice_from(holder, Get { id, offset: 0, most: FETCHED_AT_ONCE }).await?;
         if slice.next().is_none() {
             return Ok(slice.bytes);
@@ -82,7 +117,9 @@ impl Replicas {
 
     async fn slice_from(&self, holder: &Address, get: Get) -> Result<Slice, Failure> {
         let Get { id, offset, .. } = get;
+        let asked_at = Instant::now();
         let ((size, checksum), mut bulk) = self.ask(holder, get, Vec::new()).await?;
+        self.pace.note_answer(asked_at);
         let bytes = bulk.pop().filter(|bytes| !bytes.is_empty() || size == 0);
         Ok(Slice { size, checksum, offset, bytes: bytes.ok_or_else(|| damaged_at(holder, id))? })
     }
@@ -92,22 +129,31 @@ impl Replicas {
         &self,
         holders: &'a [Address],
         mut failure: Failure,
-        race: &Race,
+        race: &Race<'_>,
         ask: impl Fn(&'a Address) -> F,
     ) -> Result<(&'a Address, T), Failure> {
         let avoided = self.avoided.lock().clone();
         let mut holders: Vec<_> = holders.iter().filter(|&holder| *holder != self.address).collect();
-        holders.sort_by_key(|holder| avoided.contains(holder));
+        let is_late =
+            |holder| self.overtaken.lock().get(holder).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR);
+        holders.sort_by_cached_key(|&holder| (is_late(holder), avoided.contains(holder)));
+        let first = holders.first().copied();
+        let mut has_stalled = false;
         let mut holders = holders.into_iter();
         let mut asked = FuturesUnordered::new();
         loop {
             asked.extend(holders.next().map(|holder| ask(holder).map_ok(move |answer| (holder, answer))));
             match race.unless_stalled(asked.next()).await {
-                Some(Some(Ok(answer))) => return Ok(answer),
+                Some(Some(Ok((holder, answer)))) => {
+                    let overtaken = first.filter(|&first| has_stalled && first != holder);
+                    self.overtaken.lock().extend(overtaken.map(|first| (first.clone(), Instant::now())));
+                    return Ok((holder, answer));
+                }
                 // A holder that could not be reached is the better explanation: it may still have the blob.
                 Some(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
                 Some(None) => return Err(failure),
-                _ => {}
+                Some(Some(Err(_))) => {}
+                None => has_stalled = true,
             }
         }
     }
@@ -243,7 +289,7 @@ impl Replicas {
         let mut failure = self.local_failure(Error::Missing(id));
         loop {
             let begin = |holder| self.slice_from(holder, Get { id, offset: 0, most: COPIED_AT_ONCE });
-            let (holder, first) = self.first_answer(&holders, failure, &Race::default(), begin).await?;
+            let (holder, first) = self.first_answer(&holders, failure, &Race::new(&self.pace), begin).await?;
             if first.next().is_none() {
                 let write = self.store.write(epoch, vec![(id, first.bytes)]).await;
                 return write.map(|()| written.push(id)).map_err(|error| self.local_failure(error));

@@ -11,10 +11,10 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::pipes::Pipes;
-use crate::silence::{SilenceTimeout, await_reply};
+use crate::silence::{Arrivals, SilenceTimeout, await_reply};
 use crate::sockets::{Connection, Port, Sockets, Tcp};
 use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, Traffic, frame, session};
 
@@ -24,6 +24,9 @@ const DEFAULT_MAX_STRANGERS: usize = 1024;
 
 /// How long a caller may take to authenticate, if it is not evicted sooner.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// A crowded port evicts a handshake that is slow, which says nothing against either end. It is begun so many times in all.
+const HANDSHAKES: usize = 4;
 
 const MAX_PURPOSE_BYTES: usize = 1024;
 
@@ -121,7 +124,7 @@ impl Network {
 
     /// Opens a session with a server that [accepts them](crate::Server::sessions).
     pub async fn session<Out, In>(&self, address: &Address) -> io::Result<(Sender<Out>, Receiver<In>)> {
-        self.call(address, &Purpose::Session).await.map(session::halves)
+        self.call(address, &Purpose::Session, Arrivals::default()).await.map(session::halves)
     }
 
     /// Binds `address`; port 0 picks a free one. Nothing is answered until a [`Server`](crate::Server) serves.
@@ -130,15 +133,34 @@ impl Network {
         Ok(Listener { number, port, network: self.clone() })
     }
 
-    /// Opens a connection, as its caller.
-    pub(crate) async fn call(&self, address: &Address, purpose: &Purpose) -> io::Result<Connection> {
+    /// Opens a connection, as its caller. The `arrivals` count its reads, from the handshake on.
+    pub(crate) async fn call(
+        &self,
+        address: &Address,
+        purpose: &Purpose,
+        arrivals: Arrivals,
+    ) -> io::Result<Connection> {
+        for _ in 1..HANDSHAKES {
+            let began = Instant::now();
+            match self.dial(address, purpose, arrivals.clone()).await {
+                Err(error) if was_cut_short(&error) && began.elapsed() >= self.silence_timeout.base / 8 => {
+                    // The others end theirs meanwhile, or this one would evict them in turn.
+                    sleep(began.elapsed().min(self.silence_timeout.base / 4)).await;
+                }
+                outcome => return outcome,
+            }
+        }
+        self.dial(address, purpose, arrivals).await
+    }
+
+    async fn dial(&self, address: &Address, purpose: &Purpose, arrivals: Arrivals) -> io::Result<Connection> {
         // A link has no timeout of its own, because each channel that waits for it has a failure detector.
         let timeout = (!matches!(purpose, Purpose::Mesh { .. })).then_some(&self.silence_timeout);
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
             // Each round trip has the whole timeout, or a peer that is slow would fail sooner than one that is silent.
             let mut connection =
-                self.traffic.count(await_reply(timeout, self.sockets.connect(address)).await?);
+                self.traffic.count(await_reply(timeout, self.sockets.connect(address)).await?, arrivals);
             if let Some(tls) = &self.tls {
                 connection = await_reply(timeout, tls.call(connection)).await?;
             }
@@ -152,9 +174,9 @@ impl Network {
         open.await
     }
 
-    /// Authenticates a connection that was accepted, and learns its purpose.
-    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<(Connection, Opening)> {
-        let mut connection = self.traffic.count(connection);
+    /// Authenticates a connection that was accepted.
+    pub(crate) async fn answer(&self, connection: Connection) -> io::Result<Connection> {
+        let mut connection = self.traffic.count(connection, Arrivals::default());
         let open = Box::pin(async {
             if let Some(tls) = &self.tls {
                 connection = tls.answer(connection).await?;
@@ -162,11 +184,21 @@ impl Network {
             if let Some(secret) = &self.secret {
                 secret.answer(&mut connection).await?;
             }
-            let opening = frame::decode(&frame::read(&mut connection.reader, MAX_PURPOSE_BYTES).await?)?;
-            Ok((connection, opening))
+            Ok(connection)
         });
         timeout(HANDSHAKE_TIMEOUT, open).await?
     }
+}
+
+/// Learns the purpose of a connection that has authenticated.
+pub(crate) async fn read_opening(connection: &mut Connection) -> io::Result<Opening> {
+    frame::decode(&timeout(HANDSHAKE_TIMEOUT, frame::read(&mut connection.reader, MAX_PURPOSE_BYTES)).await??)
+}
+
+fn was_cut_short(error: &io::Error) -> bool {
+    use io::ErrorKind::{BrokenPipe, ConnectionReset, PermissionDenied, UnexpectedEof};
+    // In its last step, an eviction looks like the refusal of a wrong secret.
+    matches!(error.kind(), BrokenPipe | ConnectionReset | PermissionDenied | UnexpectedEof)
 }
 
 /// A bound port.

@@ -15,6 +15,7 @@
 //! - [`commits`], [`answers`] and [`faults`]: how those come out, and [`durability`]: when that may be confirmed;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
+//! - [`load_records`]: what lets a load outlive its leader;
 //! - [`completion`]: ending a load that lost a node after all of it was stored;
 //! - [`splits`]: what loads and snapshots share of their vertex tables;
 //! - [`exports`]: the attempts that write results out;
@@ -38,6 +39,7 @@ mod faults;
 mod grants;
 mod history;
 mod jobs;
+mod load_records;
 mod loads;
 mod losses;
 mod misfits;
@@ -70,6 +72,7 @@ use crate::admission::rehearse;
 use crate::context::{Context, Effects};
 use crate::history::{History, Setting};
 use crate::membership::{Coordinators, Membership};
+use crate::permits::Permits;
 use crate::replication::Replication;
 use crate::runs::Runs;
 use crate::scheduler::{Round, Scheduler};
@@ -92,6 +95,7 @@ pub struct Cluster {
     algorithms: Registry,
     cx: Context,
     tables: Tables,
+    permits: Permits,
     coordinators: Coordinators,
     members: Membership,
     history: History,
@@ -135,6 +139,7 @@ impl Cluster {
         let history = History::new(rows.voters, nodes, &tables.root, contents, Setting::of(&config), &mut cx);
         let mut cluster = Self {
             algorithms: config.algorithms,
+            permits: Permits::since(tables.root.milestones().revocation),
             tables,
             coordinators: Coordinators::new(config.process, rows.coordinators, &mut cx),
             activity: Activity::new(cx.timestamp()),
@@ -241,6 +246,7 @@ impl Cluster {
         self.review_history();
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
+        self.record_loads();
         self.record_splits();
         self.consider_hedging();
         self.review_held_commits();
@@ -254,11 +260,15 @@ impl Cluster {
             self.reviewed_at = now;
             self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
+            self.bear_with_congestion();
             self.release_slow_nodes();
             self.update_ring();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.fail_jobs_of_forgotten_loads();
+            if self.members.is_assembled() && self.check(Access::Write).is_ok() {
+                self.remove_superseded_snapshots();
+            }
             self.release_idle_splits();
             self.write_off_lost_origins();
             self.dependants.wake_stranded();

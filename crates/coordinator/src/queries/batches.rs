@@ -39,7 +39,7 @@ pub fn page(view: View, user: Option<&str>, after: JobId) -> BatchPage {
         batch.jobs += 1;
         batch.last_job = job.id;
         batch.resumes += job.resumed_from.len() as u64;
-        batch.last_ended_at = batch.last_ended_at.max(job.end.as_ref().map(|&(at, _)| at));
+        batch.last_ended_at = batch.last_ended_at.max(job.ended_at());
     }
     BatchPage { batches, next: None }
 }
@@ -85,6 +85,7 @@ fn starting_at(view: View, job: &JobRecord, user: Option<&str>) -> BatchSummary 
         removed: removed.jobs,
         removed_without_result: removed.without_result,
         submitted_at: batch.submitted_at,
+        idle: batch.idle.unwrap_or(0),
         ..BatchSummary::default()
     }
 }

@@ -15,9 +15,9 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use axum::body::Bytes;
-use axum::extract::{MatchedPath, Request, State};
-use axum::http::StatusCode;
+use axum::extract::{MatchedPath, Query, Request, State};
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{StatusCode, Uri};
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
@@ -89,19 +89,24 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(jobs::result), Bound { answer: Some(MAX_MANIFEST_CHUNKS * 512), ..parsed_job })
         .with(
             routes!(jobs::rows),
-            Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
+            Bound { answer: Some(6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
+                .taking(MAX_ROWS_REQUEST_BYTES),
         )
         .with(
             routes!(graphs::edges),
-            Bound { answer: Some(6 * MAX_ROWS_BYTES), ..parsed_job }.taking(MAX_ROWS_REQUEST_BYTES),
+            Bound { answer: Some(6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
+                .taking(MAX_ROWS_REQUEST_BYTES),
         )
         .with(
             routes!(jobs::trace),
-            Bound { answer: Some(MAX_TRACE_STEPS * 6 * MAX_ROWS_BYTES), ..parsed_job }
+            Bound { answer: Some(MAX_TRACE_STEPS * 6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
                 .taking(64 * KIB)
                 .waiting(),
         )
-        .with(routes!(download::download), Bound { answer: Some(MAX_DOWNLOAD_BYTES), ..parsed_job })
+        .with(
+            routes!(download::download),
+            Bound { answer: Some(MAX_DOWNLOAD_BYTES), asks_nodes: true, ..parsed_job },
+        )
         .with(routes!(jobs::job_report), job)
         .with(
             routes!(exports::export),
@@ -186,12 +191,16 @@ pub fn openapi() -> openapi::OpenApi {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-struct Wait {
+pub(crate) struct Wait {
     /// How many seconds to wait at most, up to 60. By default the answer comes at once.
     wait: Option<u32>,
 }
 
 impl Wait {
+    pub fn is_asked_by(uri: &Uri) -> bool {
+        Query::<Self>::try_from_uri(uri).is_ok_and(|wait| !wait.duration().is_zero())
+    }
+
     fn duration(&self) -> Duration {
         Duration::from_secs(self.wait.unwrap_or(0).min(60).into())
     }

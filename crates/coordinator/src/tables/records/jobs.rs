@@ -33,6 +33,9 @@ pub struct BatchRecord {
     pub jobs: Range<JobId>,
     pub options: Options,
     pub submitted_at: u64,
+    /// For how long in all none of its jobs was open before one was rerun.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub idle: Option<u64>,
     /// It is written when the last of its jobs ends.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub activity: Option<ActivityRecord>,
@@ -102,6 +105,9 @@ pub struct JobRecord {
     /// How many it chose in order to make room for other work.
     #[serde(default)]
     pub suspensions: u32,
+    /// When it was last queued again.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rerun_at: Option<u64>,
     pub started_at: Option<u64>,
     /// When its latest attempt began. A new leader tells by this how long it has waited.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -123,6 +129,9 @@ pub struct JobRecord {
     /// Why its last rerun gave no result, so that it has its former one again.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub failed_rerun: Option<String>,
+    /// When it got that result, which is then earlier than its `end`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub answered_at: Option<u64>,
 }
 
 /// Another job whose result a job reads. Its user was allowed to when the job was submitted.
@@ -134,6 +143,13 @@ pub struct Use {
 }
 
 impl JobRecord {
+    /// When it ended, leaving aside the reruns that gave no result.
+    pub fn ended_at(&self) -> Option<u64> {
+        self.end
+            .as_ref()
+            .map(|&(at, _)| self.answered_at.filter(|_| self.failed_rerun.is_some()).unwrap_or(at))
+    }
+
     /// A job that has not started.
     pub fn new(id: JobId, batch: BatchId, snapshot: RunId, line: JobLine, uses: Vec<Use>) -> Self {
         Self {
@@ -147,6 +163,7 @@ impl JobRecord {
             split: None,
             moves: 0,
             suspensions: 0,
+            rerun_at: None,
             started_at: None,
             turn_at: None,
             superstep: 0,
@@ -157,6 +174,7 @@ impl JobRecord {
             uptime_at_end: 0,
             former: None,
             failed_rerun: None,
+            answered_at: None,
         }
     }
 
