@@ -25,7 +25,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Access and quotas
 
 - A flood of connections, or a filter that is just within its bound, can slow other users.
-- Scratch files of reshaped columns count in no quota, and may take half of a disk's room. The default quota counts room that only one rack has.
+- Scratch files of reshaped columns count in no quota, and each snapshot's may take half of a disk's free room. The default quota counts room that only one rack has.
 
 ## Input
 
