@@ -51,6 +51,13 @@ impl Cluster {
         }
     }
 
+    /// Notes that a long report is arriving, behind which the node's heartbeats wait.
+    pub fn hear_part(&mut self, session: SessionId) {
+        if let Some(node) = self.members.roster().node_of(session) {
+            self.members.note_sign_of_life(node);
+        }
+    }
+
     /// Takes in what a session brought. One that has ended is fenced: nothing that it still says counts.
     pub fn hear(&mut self, session: SessionId, report: Report) {
         if let Report::Callers(names) = report {
@@ -82,6 +89,9 @@ impl Cluster {
             Report::Kept(_) | Report::LacksBase | Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
+                if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
+                    self.runs.note_sound_link(node, peer);
+                }
                 if self.members.note_probe(node, &peer, reached) {
                     self.update_ring();
                     self.members.probe_from_spot_nodes(&mut self.cx);
