@@ -24,8 +24,10 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Access and quotas
 
+- A request whose body is still arriving at `token revoke` is carried out, and a blob that is being sent is sent to its end.
+- A grantee's repeat of the operator's `load` through a link is refused as from other files.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
-- Scratch files of reshaped columns count in no quota, and each snapshot's may take half of a disk's free room. The default quota counts room that only one rack has.
+- Scratch files of reshaped columns count in no quota, and may take half of a disk's free room. The default quota counts room that only one rack has.
 
 ## Results
 

@@ -88,9 +88,10 @@ impl Shelves {
         });
     }
 
-    /// What they all take on the disk.
-    fn size(&self) -> u64 {
-        self.0.lock().values().map(|(shelf, _)| shelf.file.size()).sum()
+    /// Whether a `file` may grow on a disk with so many `free_bytes`. Its shelf may have been dropped.
+    fn have_room_for(&self, file: &ShelfFile, free_bytes: u64) -> bool {
+        let taken: u64 = self.0.lock().values().map(|(shelf, _)| shelf.file.size()).sum();
+        taken.max(file.size()) < free_bytes
     }
 
     /// Drops those that hold columns in memory, because the node is short of it.
@@ -157,7 +158,7 @@ impl ShelfFile {
     pub async fn keep(self: &Arc<Self>, node: &Context, lists: Vec<Vec<u8>>) -> Vec<Kept> {
         let file = self.clone();
         let scratch = node.store.scratch();
-        let has_room = node.reshaping.shelves.size().max(self.size()) < free_bytes(node);
+        let has_room = node.reshaping.shelves.have_room_for(self, free_bytes(node));
         let keep = move |bytes: Vec<u8>| {
             has_room.then(|| file.append(&scratch, &bytes)).flatten().unwrap_or_else(|| {
                 file.has_overflowed.store(true, Relaxed);
@@ -212,6 +213,20 @@ pub async fn read(node: &Context, snapshot: RunId, wanted: Vec<Kept>) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_columns_of_all_snapshots_share_one_half_of_the_disk() {
+        let shelves = Shelves::default();
+        let scratch = Scratch::new(Arc::new(phantom_storage::MemoryDisk::default()));
+        let mut free_bytes = 1000;
+        for snapshot in 0..4 {
+            let file = shelves.of(RunId(snapshot)).file.clone();
+            while shelves.have_room_for(&file, free_bytes) {
+                free_bytes -= file.append(&scratch, &[0; 10]).unwrap().size() as u64;
+            }
+        }
+        assert_eq!(free_bytes, 500);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn a_full_disk_keeps_a_shelf_for_as_long_as_somebody_waits_for_its_column() {
