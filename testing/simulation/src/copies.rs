@@ -14,7 +14,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::Tally;
 use crate::client::Client;
-use crate::faults::Adversary;
+use crate::faults::Calm;
 use crate::network::{HostId, NetworkModel};
 use crate::oracle::{check_snapshots, stock_of};
 use crate::racks::{run_batch, spec};
@@ -49,7 +49,7 @@ pub fn operator_storm(seed: u64) -> Result<Tally> {
     let mut world = World::with_sites(shape, vec![None; machines], sites, SmallRng::from_rng(random));
     world.notices_every_loss = true;
     let mut workload =
-        Workload::new(Client::new(world, Operator), spec(), "partial", &job_pools(&spec())?.concat())?;
+        Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
     load_while_racks_boot(&mut workload)?;
     for _ in 0..CHANGES {
         settle(&mut workload)?;
@@ -60,17 +60,6 @@ pub fn operator_storm(seed: u64) -> Result<Tally> {
     }
     settle(&mut workload)?;
     Ok(final_tally(workload.end(random.random_range(0..machines))?))
-}
-
-/// Does nothing by itself, since the scenario makes each change between two calls.
-struct Operator;
-
-impl Adversary for Operator {
-    fn act(&mut self, _: &mut World) {}
-
-    fn is_finished(&self) -> bool {
-        true
-    }
 }
 
 fn load_while_racks_boot(workload: &mut Workload) -> Result<()> {

@@ -39,6 +39,17 @@ pub trait Adversary {
     }
 }
 
+/// Leaves the faults to the scenario.
+pub struct Calm;
+
+impl Adversary for Calm {
+    fn act(&mut self, _: &mut World) {}
+
+    fn is_finished(&self) -> bool {
+        true
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Fault {
     Kill,

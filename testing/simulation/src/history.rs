@@ -18,7 +18,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::client::Client;
-use crate::faults::Adversary;
+use crate::faults::Calm;
 use crate::host::Host;
 use crate::network::NetworkModel;
 use crate::workload::Workload;
@@ -26,17 +26,6 @@ use crate::world::{FAILURE_TIMEOUT, Role, Shape, World};
 
 const KEEP: Duration = Duration::from_secs(60);
 const DAY: Duration = Duration::from_secs(86_400);
-
-/// Leaves the faults to the scenario.
-struct Calm;
-
-impl Adversary for Calm {
-    fn act(&mut self, _: &mut World) {}
-
-    fn is_finished(&self) -> bool {
-        true
-    }
-}
 
 /// A cluster of two coordinators, with one job done.
 pub(crate) fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mut World)) -> Result<Client> {

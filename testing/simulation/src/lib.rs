@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -16,6 +16,7 @@
 //! cargo run --release -p phantom-simulation -- --replay 42
 //! ```
 
+mod away;
 mod client;
 mod copies;
 mod cramped;
@@ -46,6 +47,7 @@ mod windows;
 mod workload;
 mod world;
 
+pub use away::away_storm;
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;

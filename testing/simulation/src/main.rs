@@ -4,9 +4,9 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, community_storm, cramped_storm, crash_during_load, dependent_storm, grouped_storm,
-    money_storm, night_storm, operator_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm,
-    sick_storm, sparse_storm, storm, structure_storm, window_storm,
+    Tally, analysis_storm, away_storm, community_storm, cramped_storm, crash_during_load, dependent_storm,
+    grouped_storm, money_storm, night_storm, operator_storm, rack_lost_for_good, rack_storm, restart_storm,
+    restless_storm, sick_storm, sparse_storm, storm, structure_storm, window_storm,
 };
 use rayon::prelude::*;
 
@@ -73,6 +73,9 @@ struct Args {
     /// Has machines boot late, lose power and fill up, and has an operator drain them and give them up.
     #[arg(long)]
     operator: bool,
+    /// Takes both holders of something away, while an operator reloads, reruns and exports.
+    #[arg(long)]
+    away: bool,
 }
 
 fn main() -> ExitCode {
@@ -97,6 +100,7 @@ fn main() -> ExitCode {
         rack_lost,
         restarts,
         operator,
+        away,
     } = Args::parse();
     let storm = match (sparse, groups) {
         _ if structure => structure_storm,
@@ -112,6 +116,7 @@ fn main() -> ExitCode {
         _ if rack_lost => rack_lost_for_good,
         _ if restarts => restart_storm,
         _ if operator => operator_storm,
+        _ if away => away_storm,
         _ if nights => night_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,

@@ -1,6 +1,7 @@
 //! Checks the cluster's answers against the reference implementation, and its acknowledgements against its disks.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -25,7 +26,7 @@ pub struct Oracle {
     /// The blobs of every result that was acknowledged: for each shard, its keys and its output.
     results: BTreeMap<JobId, Vec<[Bytes; 2]>>,
     /// The same blobs by id, to be looked for on the disks.
-    blobs: BTreeMap<BlobId, Bytes>,
+    blobs: BTreeMap<JobId, BTreeMap<BlobId, Bytes>>,
     /// The first answer to each job of `leiden`, by its text. The reference would accept others too.
     communities: BTreeMap<String, Vec<[Bytes; 2]>>,
 }
@@ -46,6 +47,16 @@ impl Oracle {
         self.results.keys().copied().collect()
     }
 
+    /// Lets a result go, because its job was removed or may have been rerun.
+    pub fn forget(&mut self, id: JobId) {
+        self.results.remove(&id);
+        self.blobs.remove(&id);
+    }
+
+    pub fn check_export(&self, job: &Job, folder: &Path) -> Result<()> {
+        self.solve(job)?.check_folder(folder)
+    }
+
     /// A result must be right when it is first read, and the same bytes ever after.
     pub fn check_result(
         &mut self,
@@ -62,7 +73,10 @@ impl Oracle {
         for ([keys, output], named) in parts.iter().zip(&manifest.parts) {
             rows.extend(read_rows(keys, output)?);
             for (blob, bytes) in [(&named.keys, keys), (&named.output, output)] {
-                self.blobs.insert(parse_blob_name(&blob.name).context("a bad name")?, bytes.clone());
+                self.blobs
+                    .entry(id)
+                    .or_default()
+                    .insert(parse_blob_name(&blob.name).context("a bad name")?, bytes.clone());
             }
         }
         ensure!(rows.len() as u64 == manifest.rows, "the manifest miscounts the rows");
@@ -88,14 +102,23 @@ impl Oracle {
     /// Checks that two machines would still have each acknowledged blob if the power failed everywhere now. A
     /// machine that has lost data is counted as one of the two.
     pub fn check_disks(&self, world: &World, damaged_machine: Option<usize>) -> Result<()> {
-        check_blobs(world, self.blobs.iter(), &[], damaged_machine)
+        check_blobs(
+            world,
+            BTreeMap::from_iter(self.blobs.values().flatten()).into_iter(),
+            &[],
+            damaged_machine,
+        )
     }
 
     /// Checks that a result which has just been acknowledged does not depend on the nodes that are `absent`.
-    pub fn check_without(&self, world: &World, manifest: &Manifest, absent: &[HostId]) -> Result<()> {
-        let blobs = manifest.parts.iter().flat_map(|part| [&part.keys, &part.output]);
-        let blobs = blobs.filter_map(|blob| self.blobs.get_key_value(&parse_blob_name(&blob.name)?));
-        check_blobs(world, blobs, absent, None)
+    pub fn check_without(
+        &self,
+        world: &World,
+        id: JobId,
+        absent: &[HostId],
+        damaged_machine: Option<usize>,
+    ) -> Result<()> {
+        check_blobs(world, self.blobs[&id].iter(), absent, damaged_machine)
     }
 }
 

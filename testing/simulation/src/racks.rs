@@ -87,13 +87,17 @@ fn begin(random: &mut SmallRng, is_for_good: bool) -> Result<Workload> {
         },
         is_restless: random.random_ratio(1, 3),
     };
-    let world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
+    let mut world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
     let faults_left = if is_for_good { 1 } else { random.random_range(1..=5) };
-    let storm =
-        RackStorm { is_for_good, faults_left, next_work: None, next_time: Duration::MAX, undos: Vec::new() };
-    let mut client = Client::new(world, storm);
-    // A load that ended before the last rack had joined would rightly be stored in fewer.
-    client.wait(Duration::from_secs(10))?;
+    let mut undos = Vec::new();
+    // One rack boots during the load or after it, if two others are sure to be up or need not be.
+    if !is_for_good || racks > 3 {
+        let late = world.hosts_that_fail_with(0);
+        let boots_at = Duration::from_millis(random.random_range(0..10_000));
+        undos.push((boots_at, stop(&mut world, late, World::kill)));
+    }
+    let storm = RackStorm { is_for_good, faults_left, next_work: None, next_time: Duration::MAX, undos };
+    let client = Client::new(world, storm);
     Workload::begin(client, spec(), "partial", &job_pools(&spec())?.concat())
 }
 
@@ -121,7 +125,9 @@ impl RackStorm {
     fn strike(&self, world: &mut World) -> Undo {
         let victim = loop {
             let node = world.random.random_range(0..world.shape.nodes);
-            if !(self.is_for_good && world.site_of(node) == Some(Site::Spot)) {
+            let is_in_a_booted_rack =
+                world.site_of(node) != Some(Site::Spot) && world.processes[node].is_some();
+            if !self.is_for_good || is_in_a_booted_rack {
                 break node;
             }
         };

@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_api::{
-    self as api, ErrorKind, JobId, JobState, JobStatus, Load, LoadRequest, Service, Submission,
+    self as api, Command, ErrorKind, JobId, JobState, JobStatus, Load, LoadRequest, Service, Submission,
 };
 use phantom_coordinator::Coordinator;
 use phantom_format::jobs::Job;
@@ -34,10 +35,14 @@ macro_rules! call {
     ($workload:ident.$method:ident($($argument:ident),* $(; $($rest:expr),*)?)) => {
         $workload.client.call(|service| {
             $(let $argument = Clone::clone(&$argument);)*
-            async move { service.$method($($argument),* $(, $($rest),*)?).await }
+            async move { service.$method($($argument,)* $($($rest),*)?).await }
         })
     };
 }
+
+mod errands;
+
+pub use errands::Errands;
 
 pub struct Workload {
     pub client: Client,
@@ -56,8 +61,8 @@ pub struct Workload {
     /// The latest checkpoint that each job was seen to have, and how often it had resumed by then. They are watched only
     /// where no fault can lose one.
     checkpoints: Option<BTreeMap<JobId, (u64, usize)>>,
-    /// The nodes that were down when the present batch was submitted, if its results must not depend on them.
-    absent: Vec<usize>,
+    /// The nodes whose loss the present batch's results must allow for, and how often each had been started when it was submitted.
+    absent: Vec<(usize, usize)>,
     requests: u64,
 }
 
@@ -71,11 +76,8 @@ impl Workload {
 
     /// As [`begin`](Self::begin), but the graph is loaded beside the first batch.
     pub fn new(client: Client, spec: Spec, mirroring: &str, jobs: &[Job]) -> Result<Self> {
-        let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(&spec)?)?);
+        let request = generated(&spec, mirroring)?;
         let graph = Graph::read(&Source::Generated(spec), jobs)?;
-        let mirroring = Some(mirroring.into());
-        let request =
-            LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, like: None, user: None };
         Ok(Self::loading(client, request, graph, jobs))
     }
 
@@ -105,12 +107,33 @@ impl Workload {
         self.oracle.go_on_with(graph);
     }
 
+    /// Every try must succeed, since the later ones are answered from the first one's receipt.
     pub fn remove_graph(&mut self, name: String) -> Result<()> {
+        let command = self.command();
         let remove = |service: Coordinator| {
-            let name = name.clone();
+            let (service, name) = (Arc::new(service).for_command(command.clone()), name.clone());
             async move { service.remove_graph(&name, None).await }
         };
-        Ok(gone(self.client.call(remove)?)?)
+        self.client.call(remove)?.with_context(|| format!("removing {name}"))
+    }
+
+    /// A job's receipts go with it, so a later try finds nothing. The job must therefore be there before, and not after.
+    fn remove_job(&mut self, id: JobId) -> Result<api::Result<()>> {
+        call!(self.job(id))?.context("nobody has removed it")?;
+        let command = self.command();
+        let remove = |service: Coordinator| {
+            let service = Arc::new(service).for_command(command.clone());
+            async move { service.remove_job(id).await }
+        };
+        let outcome = self.client.call(remove)?;
+        if outcome.as_ref().is_err_and(|refusal| refusal.kind != ErrorKind::NotFound) {
+            return Ok(outcome);
+        }
+        let left = call!(self.job(id))?;
+        ensure!(left.as_ref().is_err_and(|it| it.kind == ErrorKind::NotFound), "it was removed: {left:?}");
+        self.jobs.remove(&id);
+        self.oracle.forget(id);
+        Ok(Ok(()))
     }
 
     /// Asks for the load, unless it is known to have ended.
@@ -141,22 +164,51 @@ impl Workload {
     /// Submits a batch while the graph loads, and watches it until the load has ended.
     fn submit_early(&mut self, request: &Submission) -> Result<()> {
         loop {
-            // A new leader knows nothing of the load until it is asked for again.
             let request = request.clone();
-            let outcome = call!(self.submit(request))?;
+            let batch = call!(self.submit(request))?.context("the load was accepted")?;
             if self.is_loaded(Duration::ZERO)? {
                 return Ok(());
             }
-            match outcome {
-                Ok(batch) => {
-                    ensure!(batch.ended() == 0, "a job has ended before its snapshot was loaded: {batch:?}");
-                    if batch.jobs.iter().any(|job| job.state == JobState::Running) {
-                        self.started_early_at.get_or_insert(self.client.world.now());
-                    }
-                }
-                Err(error) => ensure!(error.kind == ErrorKind::NotFound, "{error}"),
+            ensure!(batch.ended() == 0, "a job has ended before its snapshot was loaded: {batch:?}");
+            if batch.jobs.iter().any(|job| job.state == JobState::Running) {
+                self.started_early_at.get_or_insert(self.client.world.now());
             }
         }
+    }
+
+    fn submission(&mut self, jobs: Vec<serde_json::Value>) -> Submission {
+        Submission {
+            user: None,
+            key: self.key(),
+            graph: self.graph.clone(),
+            loaded_by: None,
+            loaded_within: None,
+            jobs,
+            checkpoint_every: None,
+            no_sharing: false,
+            repeat_only: false,
+            groups: None,
+        }
+    }
+
+    fn note_accepted(&mut self, batch: &api::Batch, jobs: &[Job]) {
+        info!(at = ?self.client.world.now(), batch = %batch.id, "SUBMITTED");
+        let accepted =
+            batch.jobs.iter().zip(jobs).map(|(status, job)| (status.id, (job.clone(), JobState::Queued)));
+        self.jobs.extend(accepted);
+    }
+
+    /// Notes the nodes that are down, if the leader knows of it or is sure to notice.
+    fn note_absent_nodes(&mut self) -> Result<()> {
+        let world = &self.client.world;
+        let down = (0..world.shape.nodes).filter(|&node| world.processes[node].is_none());
+        self.absent = down.map(|node| (node, world.starts[node])).collect();
+        if !self.absent.is_empty() && !world.notices_every_loss {
+            let nodes = call!(self.status())??.nodes;
+            let up = nodes.iter().filter(|node| node.state != api::ProcessState::Down);
+            self.absent.retain(|(node, _)| up.clone().all(|it| it.process.url != node.to_string()));
+        }
+        Ok(())
     }
 
     /// Submits a batch, and checks each result as soon as its job is done. It may cancel the first job.
@@ -169,29 +221,13 @@ impl Workload {
         groups: Option<NonZeroU32>,
     ) -> Result<()> {
         let lines = jobs.iter().map(serde_json::to_value).collect::<Result<_, _>>()?;
-        let request = Submission {
-            user: None,
-            key: self.key(),
-            graph: self.graph.clone(),
-            loaded_by: None,
-            loaded_within: None,
-            jobs: lines,
-            checkpoint_every,
-            no_sharing: !sharing,
-            repeat_only: false,
-            groups,
-        };
+        let request = Submission { checkpoint_every, no_sharing: !sharing, groups, ..self.submission(lines) };
+        self.note_absent_nodes()?;
         if self.loading.is_some() {
             self.submit_early(&request)?;
         }
-        let world = &self.client.world;
-        let is_absent = |&node: &usize| world.notices_every_loss && world.processes[node].is_none();
-        self.absent = (0..world.shape.nodes).filter(is_absent).collect();
         let mut batch = call!(self.submit(request))??;
-        info!(at = ?self.client.world.now(), batch = %batch.id, "SUBMITTED");
-        let accepted =
-            batch.jobs.iter().zip(jobs).map(|(status, job)| (status.id, (job.clone(), JobState::Queued)));
-        self.jobs.extend(accepted);
+        self.note_accepted(&batch, jobs);
         let id = batch.id;
         let first = batch.jobs[0].id;
         if cancel {
@@ -268,7 +304,7 @@ impl Workload {
 
     /// Reads every result again.
     pub fn read_all(&mut self) -> Result<()> {
-        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job).map(drop))
+        self.oracle.acknowledged().into_iter().try_for_each(|job| self.read(job))
     }
 
     pub fn epoch(&mut self) -> Result<u64> {
@@ -338,9 +374,13 @@ impl Workload {
                 tally.add("answers checked that were added up from pieces", (job.pieces > 1).into());
                 tally.add("pieces resumed from a checkpoint", (job.pieces > 1 && resumed).into());
                 tally.add("answers checked of jobs that were moved", (job.moves > 0).into());
-                let manifest = self.read(id)?;
-                if !self.absent.is_empty() {
-                    self.oracle.check_without(&self.client.world, &manifest, &self.absent)?;
+                self.read(id)?;
+                let Client { world, adversary, .. } = &self.client;
+                self.absent.retain(|&(node, starts)| world.starts[node] == starts);
+                if !self.absent.is_empty() && !adversary.hides_every_copy() {
+                    let absent = Vec::from_iter(self.absent.iter().map(|&(node, _)| node));
+                    self.oracle.check_without(world, id, &absent, adversary.damaged_machine())?;
+                    self.client.world.tally.add("answers checked without dead machines' disks", 1);
                 }
             }
         }
@@ -356,25 +396,28 @@ impl Workload {
     }
 
     /// Downloads a result, waiting for as long as both holders of some part are down, and checks it.
-    fn read(&mut self, id: JobId) -> Result<api::Manifest> {
+    fn read(&mut self, id: JobId) -> Result<()> {
         loop {
             match call!(self.manifest(id; &[], None)).with_context(|| format!("reading job {id}"))? {
                 Ok(manifest) => {
-                    let fetch = |blob| self.client.fetch(blob);
-                    let parts =
-                        manifest.parts.iter().map(|part| Some([fetch(&part.keys)?, fetch(&part.output)?]));
-                    if let Some(parts) = parts.collect() {
-                        let job = &self.jobs[&id].0;
-                        self.oracle
-                            .check_result(id, job, &manifest, parts)
-                            .with_context(|| format!("{job:?}"))?;
-                        return Ok(manifest);
+                    if self.download(id, &manifest)? {
+                        return Ok(());
                     }
                 }
                 Err(error) => ensure!(error.kind == ErrorKind::Lost, "job {id} was done, but now: {error}"),
             }
             self.client.wait(PATIENCE).with_context(|| format!("the result of job {id} cannot be read"))?;
         }
+    }
+
+    /// Checks a result, if all its parts can be fetched now.
+    fn download(&mut self, id: JobId, manifest: &api::Manifest) -> Result<bool> {
+        let fetch = |blob| self.client.fetch(blob);
+        let parts = manifest.parts.iter().map(|part| Some([fetch(&part.keys)?, fetch(&part.output)?]));
+        let Some(parts) = parts.collect() else { return Ok(false) };
+        let job = &self.jobs[&id].0;
+        self.oracle.check_result(id, job, manifest, parts).with_context(|| format!("{job:?}"))?;
+        Ok(true)
     }
 
     pub fn check_disks(&self) -> Result<()> {
@@ -400,8 +443,8 @@ impl Workload {
 
     /// Removes all jobs and the snapshot, and waits until no checkpoint or part of a failed attempt is left.
     fn remove_everything(&mut self) -> Result<()> {
-        for id in std::mem::take(&mut self.jobs).into_keys() {
-            gone(call!(self.remove_job(id))?)?;
+        while let Some(&id) = self.jobs.keys().next() {
+            self.remove_job(id)??;
         }
         self.remove_graph(self.graph.clone())?;
         loop {
@@ -416,6 +459,10 @@ impl Workload {
         }
     }
 
+    fn command(&mut self) -> Command {
+        Command { caller: String::new(), key: self.key(), timing: None }
+    }
+
     /// An idempotency key that has not been used.
     fn key(&mut self) -> String {
         self.requests += 1;
@@ -427,7 +474,8 @@ fn vertices_and_edges(graph: &Graph) -> (u64, u64) {
     (graph.ids().len() as u64, graph.edge_count() as u64)
 }
 
-/// A removal that is repeated finds nothing to remove.
-fn gone(outcome: api::Result<()>) -> api::Result<()> {
-    outcome.or_else(|e| (e.kind == ErrorKind::NotFound).then_some(()).ok_or(e))
+fn generated(spec: &Spec, mirroring: &str) -> Result<LoadRequest> {
+    let source = api::Source::Generated(serde_json::from_value(serde_json::to_value(spec)?)?);
+    let mirroring = Some(mirroring.into());
+    Ok(LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring, like: None, user: None })
 }
