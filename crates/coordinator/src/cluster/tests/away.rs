@@ -18,12 +18,12 @@ fn two_results() -> Rig {
 }
 
 impl Rig {
-    fn switch_partners_off(&mut self) {
+    pub(super) fn switch_partners_off(&mut self) {
         PARTNERS.into_iter().for_each(|node| self.kill(node));
         self.wait(10);
     }
 
-    fn switch_partners_on(&mut self) {
+    pub(super) fn switch_partners_on(&mut self) {
         PARTNERS.into_iter().for_each(|node| self.start(node));
         self.wait(30);
     }

@@ -51,6 +51,7 @@ mod proofs;
 mod quotas;
 mod racks;
 mod real_nights;
+mod reloads;
 mod repair;
 mod repeated_loads;
 mod runs;
