@@ -11,12 +11,15 @@ mod object;
 mod profile;
 mod runtime;
 mod settings;
+mod silence;
 #[cfg(test)]
 mod tests;
 mod upload;
+mod writer;
 
 use std::ops::Range;
 use std::path::PathBuf;
+use std::time::SystemTime;
 use std::{fs, io};
 
 use bytes::Bytes;
@@ -25,7 +28,7 @@ use object_store::path::Path;
 use object_store::{ListResult, ObjectMeta, ObjectStoreExt};
 
 use self::errors::explain;
-pub use self::object::{Object, Writer};
+pub use self::object::Object;
 use self::object::{Pinned, version};
 use self::runtime::wait;
 pub use self::upload::{Part, Upload};
@@ -110,6 +113,10 @@ impl Store for S3 {
 
     fn has(&self, url: &str) -> io::Result<bool> {
         Ok(Object::at(url)?.head()?.is_some())
+    }
+
+    fn modified(&self, url: &str) -> io::Result<Option<SystemTime>> {
+        Ok(Object::at(url)?.head()?.map(|object| object.last_modified.into()))
     }
 
     fn peek(&self, url: &str, len: u64, range: Range<u64>) -> io::Result<Bytes> {
