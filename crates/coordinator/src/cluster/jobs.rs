@@ -255,7 +255,7 @@ impl Cluster {
             other => other,
         };
         if let Some(replaced) = self.tables.jobs.end(id, end, &self.tables.set_aside, &mut self.cx) {
-            self.release_result(&replaced);
+            self.release_former_result(&replaced);
         }
         self.members.crashes_mut().forget_job(id);
         self.parsed.forget(id);
@@ -263,6 +263,19 @@ impl Cluster {
         self.dependants.wake(self.tables.jobs.dependants(id));
         if self.tables.jobs[id].output().is_none() {
             self.wake_early_dependants(id);
+        }
+    }
+
+    /// Nobody has asked for the deletion of what a rerun replaces, so it stays if a newer backup may list it.
+    fn release_former_result(&mut self, former: &JobRecord) {
+        match former.output() {
+            Some((output, _)) if self.tables.root.may_have_forgotten(output) => {
+                if !self.tables.jobs.refers_to(output) {
+                    self.replication.unlist(output);
+                }
+                self.release_ids(former.snapshot);
+            }
+            _ => self.release_result(former),
         }
     }
 

@@ -175,11 +175,12 @@ impl Cluster {
     pub(super) fn release_ids(&mut self, id: RunId) {
         let is_needed = self.tables.jobs.has_results_on(id) || self.tables.set_aside.may_refer_to(id);
         let snapshot = &self.tables.snapshots[id];
-        if snapshot.is_superseded && !snapshot.removed && !is_needed {
+        let may_be_forgotten = self.tables.root.may_have_forgotten(id.ids());
+        if snapshot.is_superseded && !snapshot.removed && !is_needed && !may_be_forgotten {
             self.remove_snapshot(id);
         } else if snapshot.removed && !is_needed {
             self.tables.snapshots.delete(id, &mut self.cx);
-            if self.tables.root.may_have_forgotten(id.ids()) {
+            if may_be_forgotten {
                 // Results that only a newer backup lists may need them. They go with those results.
                 self.replication.unlist(id.ids());
             } else {

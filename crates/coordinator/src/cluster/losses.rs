@@ -56,14 +56,12 @@ impl Cluster {
     }
 
     /// A superseded snapshot may only be away, and a result can be joined only with its own snapshot's columns. So it stays until it
-    /// is gone for good, has no result, or its equal is removed.
+    /// is gone for good, has no result, or its equal is removed. After a restore it may have results that only a newer backup lists.
     pub(super) fn remove_superseded_snapshots(&mut self) {
         let snapshots = &self.tables.snapshots;
         let is_of_use = |old: &SnapshotRecord| {
-            self.tables.jobs.has_results_on(old.id())
-                && snapshots
-                    .listed()
-                    .any(|new| new.input == old.input && new.first_name() == old.first_name())
+            (self.tables.jobs.has_results_on(old.id()) || self.tables.may_be_unlisted(old.id().ids()))
+                && snapshots.has_equal_of(old)
                 && self.view().presence_of(old.id()) != Presence::Gone
         };
         let useless = snapshots.iter().filter(|it| it.is_superseded && !it.removed && !is_of_use(it));

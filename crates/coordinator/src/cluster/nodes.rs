@@ -369,7 +369,7 @@ impl Cluster {
     /// Gives up what was stalled, and returns the nodes that were bypassed.
     fn settle_hedge(&mut self) -> BTreeSet<NodeId> {
         self.runs.drop_stalled(self.members.roster(), &mut self.cx);
-        self.members.end_bypass()
+        self.members.abandon_bypass()
     }
 
     fn note_incident(&mut self, is_involved: impl Fn(&Attempt) -> bool) {

@@ -95,9 +95,16 @@ impl Membership {
             && !self.is_in_doubt(node)
     }
 
+    /// Whether copies may be in doubt although they are where they belong.
+    pub fn doubts_its_ring(&self) -> bool {
+        !self.still_silent.is_empty()
+    }
+
     /// Whether a node's copies may well be gone, though that is not known yet.
     fn is_in_doubt(&self, node: NodeId) -> bool {
-        self.bypassed.contains(&node) || self.holders.failing.binary_search(&node).is_ok()
+        self.bypassed.contains(&node)
+            || self.still_silent.contains(&node)
+            || self.holders.failing.binary_search(&node).is_ok()
     }
 
     fn reach<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>, spread: Spread) -> bool {

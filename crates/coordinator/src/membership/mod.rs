@@ -76,6 +76,8 @@ pub struct Membership {
     holders: Holders,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
     bypassed: BTreeSet<NodeId>,
+    /// The nodes whose bypass another fault has ended, and that have neither spoken nor failed since.
+    still_silent: BTreeSet<NodeId>,
     /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
     is_assembled: bool,
     /// What the catalogue's history last gave as the reason that nothing can be committed.
@@ -212,6 +214,7 @@ impl Membership {
             ring_changed_at: now,
             holders: Holders::default(),
             bypassed: BTreeSet::new(),
+            still_silent: BTreeSet::new(),
             is_assembled: false,
             doubt_about_catalogue: None,
             may_be_cut_off: false,
@@ -298,6 +301,7 @@ impl Membership {
 
     pub fn note_sign_of_life(&mut self, node: NodeId) {
         self.detector.hear(node, self.now);
+        self.still_silent.remove(&node);
     }
 
     /// Records that a node's session has ended, and whether that interrupted any work. Its failures have now
@@ -314,6 +318,7 @@ impl Membership {
         }
         self.roster.disconnect(id);
         self.detector.unwatch(id);
+        self.still_silent.remove(&id);
         self.health.forget(id);
         self.cuts.remove_node(id);
         self.crashes.note_failure(id, self.now.saturating_sub(self.failure_timeout));
@@ -391,6 +396,7 @@ impl Membership {
         self.roster.node_mut(node).record.last_stamp = last_stamp;
         self.roster.remove(node, departure, cx);
         self.detector.unwatch(node);
+        self.still_silent.remove(&node);
         self.health.forget(node);
         self.cuts.remove_node(node);
         self.crashes.take_incident(node);
@@ -412,6 +418,12 @@ impl Membership {
     /// Returns the nodes that were bypassed.
     pub fn end_bypass(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.bypassed)
+    }
+
+    /// As [`Self::end_bypass`], although they have not spoken. Their copies stay in doubt.
+    pub fn abandon_bypass(&mut self) -> BTreeSet<NodeId> {
+        self.still_silent.extend(&self.bypassed);
+        self.end_bypass()
     }
 
     /// Lets nothing start for a while.

@@ -77,10 +77,12 @@ pub fn removed(view: View, batch: &BatchRecord, user: Option<&str>) -> Removed {
 fn starting_at(view: View, job: &JobRecord, user: Option<&str>) -> BatchSummary {
     let batch = view.tables.jobs.batch_of(job);
     let removed = removed(view, batch, user);
+    let snapshots = &view.tables.snapshots;
+    let snapshot = snapshots.standing_for(job, batch).or(snapshots.get(job.snapshot));
     BatchSummary {
         id: batch.id,
         graph: batch.graph.clone(),
-        loaded_at: view.tables.snapshots.get(job.snapshot).and_then(|snapshot| snapshot.graph.loaded_at),
+        loaded_at: snapshot.and_then(|snapshot| snapshot.graph.loaded_at),
         first_job: job.id,
         removed: removed.jobs,
         removed_without_result: removed.without_result,

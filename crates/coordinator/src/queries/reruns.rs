@@ -11,7 +11,7 @@ use super::{jobs, results, users};
 use crate::admission::{self, EarlierJobs, Verdict};
 use crate::job_line::JobLine;
 use crate::rights::{self, Rights};
-use crate::tables::records::Use;
+use crate::tables::records::{JobRecord, Use};
 use crate::view::View;
 
 /// A job that is to run again.
@@ -34,6 +34,15 @@ impl Rerun {
     }
 }
 
+/// Whether a job's snapshot is lost, and an equal has taken its place. A result can be joined only with its own snapshot's columns.
+fn lacks_its_columns(view: View, job: &JobRecord) -> bool {
+    let snapshots = &view.tables.snapshots;
+    snapshots
+        .get(job.snapshot)
+        .is_some_and(|own| own.is_superseded && (own.removed || view.is_lost(own.id())))
+        && snapshots.standing_for(job, view.tables.jobs.batch_of(job)).is_some()
+}
+
 /// The job to check and the snapshot to check it against, if it has ended and may run again. That is its own
 /// snapshot, or a later one with the same name, input and loader.
 ///
@@ -42,7 +51,8 @@ impl Rerun {
 pub fn prepare(view: View, id: JobId, ended_at: Option<u64>, caller: Option<&str>) -> Result<Option<Rerun>> {
     let job = view.tables.jobs.job(id)?;
     let Some((latest_end, _)) = job.end else { return Ok(None) };
-    let has_result = job.output().is_some() && !results::is_missing(view, job);
+    let has_result =
+        job.output().is_some() && !results::is_missing(view, job) && !lacks_its_columns(view, job);
     if has_result || ended_at.is_some_and(|seen| seen != latest_end) {
         return Ok(None);
     }

@@ -288,6 +288,14 @@ fn properties(
     let rights = rights::beyond_results(view, snapshot, user)?;
     names.iter().try_for_each(|name| rights.check_column(name))?;
     let id = snapshot.id();
+    if snapshot.is_superseded && view.tables.snapshots.has_equal_of(snapshot) {
+        let refusal = if snapshot.removed { Some(ErrorKind::Lost) } else { view.presence_of(id).refusal() };
+        if let Some(kind) = refusal {
+            return Err(kind.because(
+                "the job's snapshot was lost with its columns, and has been loaded again; rerun the job by its id",
+            ));
+        }
+    }
     if snapshot.removed {
         return Err(ErrorKind::Conflict.because("the job's snapshot was removed, and its columns with it"));
     }

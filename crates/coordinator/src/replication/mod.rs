@@ -170,7 +170,8 @@ impl Replication {
     /// report of damage to it, that is not known until the next listing.
     pub fn is_durable(&self, object: Object, members: &Membership) -> bool {
         let is_spread = |entry: &Entry| entry.arrangement.is_spread(members);
-        self.inventory.get(object).is_some_and(|entry| self.inventory.is_settled(object) || is_spread(entry))
+        let is_settled = self.inventory.is_settled(object) && !members.doubts_its_ring();
+        self.inventory.get(object).is_some_and(|entry| is_settled || is_spread(entry))
             && self.workers.values().all(|worker| !worker.spoilt.contains(&object))
     }
 

@@ -78,6 +78,11 @@ impl Snapshots {
         self.meant_by(job.snapshot, &batch.graph).ok().filter(|it| !was_removed && it.is_fit_for(job, batch))
     }
 
+    /// Whether a listed snapshot was loaded from the same input as an `old` one, and under the same name.
+    pub fn has_equal_of(&self, old: &SnapshotRecord) -> bool {
+        self.listed().any(|new| new.input == old.input && new.first_name() == old.first_name())
+    }
+
     /// Puts a `new` snapshot in the place of an `old` one of the same input, with the grants of its former names.
     pub fn supersede(&mut self, old: RunId, new: RunId, cx: &mut Context) {
         let record = self.records.get_mut(&old).expect("the snapshot exists");

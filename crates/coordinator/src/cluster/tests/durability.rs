@@ -91,6 +91,21 @@ fn only_the_ids_are_copied_for_a_job_that_ends_without_a_silent_machine() {
 }
 
 #[test]
+fn a_silent_machines_ids_do_not_count_again_when_another_fault_interrupts_the_work_without_it() {
+    let mut rig = Rig::new(4, None);
+    let ids = rig.cluster.tables.snapshots.named("g").unwrap().id().ids();
+    let is_durable = |rig: &Rig| rig.cluster.replication.is_durable(ids, &rig.cluster.members);
+    let silent = rig.cluster.members.ring().nodes()[3];
+    rig.cluster.members.bypass([silent].into());
+    rig.kill(0);
+    rig.start(0);
+    rig.hush(3..4, 2);
+    assert!(!is_durable(&rig) || rig.has_twice(ids, 0..3));
+    rig.hush(0..0, 2);
+    assert!(is_durable(&rig));
+}
+
+#[test]
 fn a_job_whose_ids_are_lost_while_its_commit_is_held_does_not_hang() {
     let mut rig = Rig::new(2, None);
     let ids = rig.cluster.tables.snapshots.named("g").unwrap().id().ids();
