@@ -4,13 +4,10 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## The catalogue
 
-- If the store forgets a write and two machines have old disks, [the voters](voters.md) do not notice.
-- If no node has room for a tail, a write that the store forgets [is noticed but not given back](bugs/keepers-without-room.md).
-- If etcd forgets a write that was never acknowledged while its keepers are away, the coordinators exit when one returns.
-- With etcd's members put back to different moments, a cluster [was never whole again](promise-checks.md).
-- A lost catalogue that two new machines have called answers as a new cluster, until two old machines call.
+- After a restore into an empty store, a revoked token works for as long as only voters from before its revocation are up.
+- A restore into an empty store [forgets the drains since its backup](bugs/restore-brings-drained-nodes-back.md).
+- A lost catalogue that only new machines have called answers as a new cluster, until old machines call.
 - After a power cut that kills one machine of two or of three, the leader may wait for `accept-loss`. [Going on would not be safe](bugs/voters-wait-for-dead-machine.md).
-- [A leader that is starved of processor time](bugs/kept-results-depose-leaders.md) is deposed.
 
 ## Copies
 
@@ -31,12 +28,13 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 - Where S3 cannot abort an upload, or a download is over 5 GB, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - The bound of `leiden` is likely and not certain.
+- A weighted `pagerank` fails if one pair's weight reaches the largest float, even outside its `where`. `--path-to` of timed `cycles` fails for a time outside the years 0 to 9999.
+- A layout that does not fit is refused with its own figure, and a job may then ask for more.
 - A withheld snapshot is `lost` in the API.
 
 ## Progress and memory
 
-- A job that does not fit beside the operator's load waits for its end.
 - [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s.
-- [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Work that was admitted can be stopped at the limit.
+- [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Admission counts neither the tables of packs nor the ids that a job looks up, so such work may be stopped at the limit. Searches and filters on ids of 600 bytes were not, in half of the estimated memory.
 - A load's peak rose by a fifth for [an unknown reason](estimate.md), and a node grew by 8 MiB [over 365 nights](soak.md).
 - A batch [lost a minute](the-tenth.md) in which one machine worked, and an export [once took five minutes](audit-young-loads.md).

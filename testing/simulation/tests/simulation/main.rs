@@ -3,6 +3,7 @@
 mod away;
 mod copies;
 mod embedded;
+mod forgetting;
 mod greetings;
 mod links;
 mod racks;
