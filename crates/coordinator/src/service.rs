@@ -21,7 +21,8 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
-use crate::queries::{batches, jobs, reports, reruns, results, snapshots, users};
+use crate::origin::Asked;
+use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
@@ -80,12 +81,24 @@ impl Coordinator {
         user: Option<&str>,
         input: Source,
         earlier: Option<Proof>,
+        pinned: Option<source::Pinned>,
     ) -> Result<Result<source::Planned, String>, String> {
         let mounts = match (self.plans.place_of(key), &input) {
             (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
             (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let survey = self.clone().survey(input, mounts.clone(), earlier);
+        let survey_of = |input| self.clone().survey(input, mounts.clone(), earlier);
+        let as_before =
+            pinned.map(|pinned| (survey_of(pinned.apply_to(input.clone())), pinned, Asked::new(&input)));
+        let afresh = survey_of(input);
+        let survey = async move {
+            if let Some((survey, pinned, asked)) = as_before
+                && let Some(planned) = survey.await.ok().and_then(|planned| pinned.confirm(planned, asked))
+            {
+                return Ok(planned);
+            }
+            afresh.await
+        };
         // It goes on between the requests that wait for it.
         let work = async move { JoinSet::from_iter([survey]).join_all().await.remove(0) };
         let planned = self.plans.join(key, user, &mounts, PLANNING, work).await;
@@ -122,29 +135,32 @@ impl Coordinator {
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
-    async fn follow_load(&self, request: source::Request, patience: Duration) -> Result<Load> {
+    async fn follow_load(&self, request: &source::Request, patience: Duration) -> Result<Load> {
         let leadership = self.leadership()?;
-        if leadership.query(|view, _| snapshots::load_status(view, &request)).await?.is_none() {
+        if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
             let LoadRequest { source, mirroring, user, .. } = request.load.clone();
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
+            let pinned =
+                leadership.peek(|view| source::Pinned::of(interrupted::asked_for_by(view, request)?));
             let planned =
-                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier).await {
+                match self.plan(request.fingerprint.as_str(), user.as_deref(), source, earlier, pinned).await
+                {
                     Ok(planned) => planned.map_err(invalid)?,
                     Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
                 };
             let take =
-                |cluster: &mut Cluster| cluster.take_load(&request, planned, mirroring.unwrap_or_default());
+                |cluster: &mut Cluster| cluster.take_load(request, planned, mirroring.unwrap_or_default());
             if let Some(graph) = leadership.ask(take).await? {
                 return Ok(Load::Done { graph });
             }
         }
         let is_loading =
-            |view: View| matches!(snapshots::load_status(view, &request), Ok(Some(Load::Loading { .. })));
+            |view: View| matches!(snapshots::load_status(view, request), Ok(Some(Load::Loading { .. })));
         leadership.wait(patience, |view| !is_loading(view)).await;
-        let status = |view: View, _: &_| match snapshots::load_status(view, &request)? {
+        let status = |view: View, _: &_| match snapshots::load_status(view, request)? {
             Some(status) => Ok(status),
             // It has followed another's load and has no receipt. Its next try is a repeat of the snapshot.
             None if view.tables.snapshots.named(&request.load.name).is_ok() => {
@@ -228,8 +244,9 @@ impl Service for Coordinator {
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
         let ticket = self.ticket(Subject::Load, &request.key);
         let request = source::Request { ticket: ticket.clone(), ..source::Request::new(request) };
-        let outcome = self.follow_load(request, patience).await;
+        let outcome = self.follow_load(&request, patience).await;
         if let Err(refusal) = &outcome {
+            self.leadership()?.act(|cluster| cluster.note_refused_load(&request, refusal));
             self.settle(ticket, Err(refusal.clone())).await?;
         }
         outcome
@@ -280,6 +297,12 @@ impl Service for Coordinator {
     async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>> {
         self.leadership()?
             .query_within(|view, _| Ok(snapshots::graphs(view, user)), |_| Scope::Snapshots)
+            .await
+    }
+
+    async fn graph_of_job(&self, id: JobId, user: Option<&str>) -> Result<Option<Graph>> {
+        self.leadership()?
+            .query_within(|view, _| Ok(snapshots::graph_of_job(view, id, user)), |_| Scope::Snapshots)
             .await
     }
 
@@ -389,6 +412,10 @@ impl Service for Coordinator {
             .await
     }
 
+    async fn permit(&self, user: &str) -> Result<String> {
+        Ok(self.leadership()?.act(|cluster| cluster.permits().issue(user)))
+    }
+
     async fn cut_manifest(&self, id: JobId) -> Result<Manifest> {
         let columns = self.columns_of(id).await?;
         self.leadership()?
@@ -413,7 +440,10 @@ impl Service for Coordinator {
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges> {
         let (snapshot, routes, rights) = self
             .leadership()?
-            .query_within(|view, _| edges::locate(view, name, user), |_| Scope::Snapshots)
+            .query_within(
+                |view, _| edges::locate(view, name, user, request.loaded_by.as_deref()),
+                |_| Scope::Snapshots,
+            )
             .await?;
         let request =
             self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
@@ -456,8 +486,12 @@ impl Service for Coordinator {
         Ok(self.leadership()?.peek(|view| users::quota(view, Some(user))))
     }
 
-    async fn quotas(&self) -> Result<Vec<Quota>> {
-        self.leadership()?.query(|view, _| Ok(users::quotas(view))).await
+    async fn quotas(&self, user: Option<&str>) -> Result<Vec<Quota>> {
+        self.leadership()?
+            .query(|view, _| {
+                Ok(if user.is_some() { vec![users::quota(view, user)] } else { users::quotas(view) })
+            })
+            .await
     }
 
     async fn set_quota(&self, change: QuotaChange) -> Result<Quota> {

@@ -9,8 +9,9 @@ use phantom_protocol::{RunId, Snapshot, StoredSplit};
 use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 
+use super::{BatchRecord, JobRecord};
 use crate::fingerprint::Fingerprint;
-use crate::origin::Origin;
+use crate::origin::{Origin, are_proved_alike};
 
 #[derive(Serialize, Deserialize)]
 pub struct SnapshotRecord {
@@ -31,6 +32,9 @@ pub struct SnapshotRecord {
     pub former_names: Vec<String>,
     /// Only its ids are left, for the results that need them.
     pub removed: bool,
+    /// A load of the same input has taken its place. It is not listed, and stays only for the columns beside its results.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_superseded: bool,
     /// By shard, how many linked pairs of vertices have an end in it. Earlier builds did not write this.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub links: Vec<u64>,
@@ -70,11 +74,22 @@ impl SnapshotRecord {
         self.shape.id
     }
 
+    /// The name under which it was loaded.
+    pub fn first_name(&self) -> &str {
+        self.former_names.first().unwrap_or(&self.graph.name)
+    }
+
     /// The series that its shards are stored as, each with the number of pieces in every shard.
     pub fn series(&self) -> impl Iterator<Item = (Object, Vec<u32>)> {
         let origins =
             (!self.origin_pieces.is_empty()).then(|| (self.id().origins(), self.origin_pieces.clone()));
         self.shape.objects().chain(origins)
+    }
+
+    /// Whether it is the snapshot that a `job` of this `batch` was submitted to, or was made of the same input.
+    pub fn is_fit_for(&self, job: &JobRecord, batch: &BatchRecord) -> bool {
+        let has_same_input = batch.input.is_some() && batch.input == self.input;
+        self.id() == job.snapshot || (has_same_input && are_proved_alike(batch.proof, self.origin.proof))
     }
 
     /// Whether it is this user's own. With no user it is the operator who asks.
