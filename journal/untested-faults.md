@@ -15,12 +15,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Copies
 
 - [Disks that are mounted over two stopped nodes](bugs/unannounced-mount-hides-data.md) hide their data.
-- One `--machine` name in two racks counts as one rack, with `under_replicated` 0.
-- With one link cut to a rack's only machine, jobs were once confirmed in one rack, with `under_replicated` 0.
-- `give-up` names no loss for data that is kept only for a newer backup.
-- A snapshot's origins are given up while their holders are only away, so the next `--like` reads every file.
 - Copies are placed without regard to a disk's size, so disks that are over about 85% full can fill after a loss.
-- The Helm chart calls a blank node ready before its copies are rebuilt.
 
 ## Access and quotas
 

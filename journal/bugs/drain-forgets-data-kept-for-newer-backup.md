@@ -6,10 +6,10 @@
 
 **Cause.** Only the nodes' listings show what the catalogue does not list, and a node's was dropped when it went down.
 
-**Fix.** Its listing is kept until the others have all of it twice. A node that the leader has never heard is not drained while such data may exist and a second machine is missing too.
+**Fix.** Its listing is kept until the others have all of it twice. A node that the leader has never heard [is not drained](drain-forgets-that-partner-was-blank.md) while such data may exist.
 
 **Test.** `the_holders_of_what_is_kept_for_a_record_that_is_set_aside_are_not_drained_while_both_are_down` in `crates/coordinator/src/cluster/tests/departures.rs`.
 
-**Cost.** After a restore, two machines that died under an earlier leader can only be given up, until `--abandon-term`. `give-up` still names only losses that the catalogue lists.
+**Cost.** After a restore, a machine that died under an earlier leader can only be given up, until `--abandon-term`.
 
 **Attempt to break it.** None yet.

@@ -10,6 +10,6 @@
 
 **Test.** `origins_that_are_lost_are_written_off_but_not_those_that_are_away_with_their_snapshot` in `crates/coordinator/src/cluster/tests/durability.rs`.
 
-**Cost.** A load `--like` that snapshot reads all its edge files, even if the partner returns.
+**Cost.** A load `--like` that snapshot reads all its edge files, unless [the partner returns in time](origins-written-off-while-away.md).
 
 **Attempt to break it.** It was among [the fixes to copies](../bug-round.md#attempts-to-break-the-fixes) that an independent test tried to break.

@@ -6,7 +6,7 @@
 
 **Cause.** A node that was down counted as an average one.
 
-**Fix.** It counts as it last said. A new leader still takes a node that it has not heard for an average one.
+**Fix.** It counts as it last said, [also under a new leader](new-leader-fails-queue-for-quota.md).
 
 **Test.** `the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 

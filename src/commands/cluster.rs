@@ -142,7 +142,7 @@ impl GiveUp {
 }
 
 fn describe_losses(losses: &Losses, is_done: bool) -> String {
-    let Losses { nodes, snapshots, results, jobs, batches, unless_on } = losses;
+    let Losses { nodes, snapshots, results, jobs, batches, unless_on, may_lose_unlisted } = losses;
     if nodes.is_empty() {
         return "No node is down.".into();
     }
@@ -163,6 +163,9 @@ fn describe_losses(losses: &Losses, is_done: bool) -> String {
             "Other machines that are down, and may or may not have copies: {}\n",
             unless_on.join(", ")
         );
+    }
+    if *may_lose_unlisted {
+        text += "They may also have the last copy of data that is kept for a newer backup, or for a record that is set aside.\n";
     }
     text + match (is_done, batches.is_empty() && losses.snapshots.is_empty()) {
         (false, _) => "Nothing has been changed. To give these nodes up, add --yes.",

@@ -157,4 +157,7 @@ pub struct Losses {
     /// Other machines that are down and may have some of all that. The leader cannot tell, so it does not count on them.
     #[serde(default)]
     pub unless_on: Vec<String>,
+    /// Whether those nodes may also have the last copy of data that is kept for a newer backup, or for a record that is set aside.
+    #[serde(default)]
+    pub may_lose_unlisted: bool,
 }

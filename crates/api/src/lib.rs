@@ -251,6 +251,9 @@ pub trait Service: Send + Sync {
 /// What a node does for clients: it hands out the blobs that a [`Manifest`] names.
 #[async_trait]
 pub trait Blobs: Send + Sync {
+    /// Whether the node has joined, and the copies that were missing then have been rebuilt.
+    fn is_ready(&self) -> bool;
+
     /// Asks the leader whether a [permit](Service::permit) still holds.
     async fn is_permitted(&self, permit: &str) -> Result<bool>;
 

@@ -86,6 +86,8 @@ pub struct Context {
     pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
     /// Whether the permits of download links still hold.
     pub permits: Mutex<Questions<bool>>,
+    /// Whether a leader has called it [ready](phantom_protocol::Order::Ready).
+    pub is_ready: AtomicBool,
     pub witness: Witness,
     pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
@@ -130,6 +132,7 @@ impl Context {
             summing: tokio::sync::Mutex::default(),
             leaders_time: Mutex::default(),
             permits: Mutex::default(),
+            is_ready: AtomicBool::default(),
             witness: Witness::new(),
             keeping: Keeping::default(),
             is_leaving: Default::default(),

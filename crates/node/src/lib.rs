@@ -227,6 +227,10 @@ pub async fn copy_store(
 
 #[async_trait]
 impl Blobs for Node {
+    fn is_ready(&self) -> bool {
+        self.0.is_ready.load(Relaxed)
+    }
+
     async fn is_permitted(&self, permit: &str) -> phantom_api::Result<bool> {
         let asked = self.0.permits.lock().ask(phantom_protocol::Report::Permit(permit.into()));
         asked

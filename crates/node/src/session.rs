@@ -286,6 +286,7 @@ impl Session {
             Order::Avoid(nodes) => self.node.replicas.avoid(nodes),
             Order::Found(found) => self.node.reshaping.whereabouts.hear(found),
             Order::Permitted(holds) => self.node.permits.lock().hear(holds),
+            Order::Ready => self.node.is_ready.store(true, Relaxed),
             Order::Retire => return Break(()),
         }
         Continue(())

@@ -81,6 +81,8 @@ pub enum Order {
     Found(crate::Found),
     /// Whether the earliest [permit](crate::Report::Permit) that has had no answer still holds.
     Permitted(bool),
+    /// Whatever lacked a copy when the node joined has it now, as far as it can be rebuilt. So the next machine may be stopped.
+    Ready,
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.

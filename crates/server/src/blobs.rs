@@ -164,10 +164,9 @@ pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> 
         .with_state(Arc::new(server))
 }
 
-/// A node is told the leader's time as it joins.
 async fn ready(State(server): State<Arc<BlobServer>>) -> Result<&'static str, Failure> {
-    let never_joined = || ErrorKind::Unavailable.because("this node has yet to join a leader");
-    Ok((server.signer.clock)().map(|_| "ok\n").ok_or_else(never_joined)?)
+    let reason = "this node has yet to join a leader, or copies are still being rebuilt";
+    Ok(server.blobs.is_ready().then_some("ok\n").ok_or_else(|| ErrorKind::Unavailable.because(reason))?)
 }
 
 async fn blob(
@@ -305,6 +304,10 @@ mod tests {
 
     #[phantom_api::async_trait]
     impl Blobs for Sevens {
+        fn is_ready(&self) -> bool {
+            false
+        }
+
         async fn is_permitted(&self, _: &str) -> Result<bool> {
             Ok(true)
         }

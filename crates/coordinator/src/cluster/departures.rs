@@ -21,7 +21,7 @@ impl Cluster {
                 self.members.start_draining(node, &mut self.cx);
                 self.retire_nodes();
             }
-            (None, Some(Departure::GivenUp)) => {
+            (None, Some(Departure::GivenUp | Departure::Withholding)) => {
                 self.check_copies_are_rebuilt(name)?;
                 if self.history.depends_on(name) {
                     return Err(ErrorKind::Unavailable.because(format!("{name} has yet to lose its vote")));
@@ -61,15 +61,17 @@ impl Cluster {
         if self.may_hold_unlisted_data(name) {
             return Err(ErrorKind::Refused.because(format!(
                 "{name} is down and may hold the only copy of something that is kept for a newer backup, or for a \
-                 record that is set aside; start it, or first give that up with `--abandon-term` (docs/backup.md)"
+                 record that is set aside; start it, or use `phantom give-up`, or first give that data up with \
+                 `--abandon-term` (docs/backup.md)"
             )));
         }
         Ok(())
     }
 
-    /// Whether a node may have the last copy of something that the catalogue does not list. Nothing would then seem to be missing.
+    /// Whether a node may have the last copy of something that the catalogue does not list. Nothing would then seem to be missing,
+    /// and nothing shows that the disk with the other copy was wiped or has rotted.
     fn may_hold_unlisted_data(&self, name: &str) -> bool {
-        !self.tables.lists_everything() && self.members.may_have_unseen_last_copy(name)
+        !self.tables.lists_everything() && self.members.has_unseen_disk(name)
     }
 
     /// Retires each node that is to leave, and has no duty left.
@@ -85,7 +87,7 @@ impl Cluster {
         }
         for node in free {
             let may_have_last_copy = self.members.withholds(node) && self.replication.is_anything_missing();
-            let departure = if may_have_last_copy { Departure::GivenUp } else { Departure::Drained };
+            let departure = if may_have_last_copy { Departure::Withholding } else { Departure::Drained };
             self.retire(node, departure);
             self.update_ring();
         }

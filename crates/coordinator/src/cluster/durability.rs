@@ -12,6 +12,8 @@ use tracing::{info, warn};
 
 use super::Cluster;
 use crate::ids::NodeId;
+use crate::queries::presence::Presence;
+use crate::replication::Survey;
 use crate::runs::{Attempt, Work};
 
 impl Cluster {
@@ -82,16 +84,24 @@ impl Cluster {
         }
     }
 
-    /// Gives up the origins of each snapshot that lacks nothing else. They only spare a later load some reading, and would
-    /// otherwise be short of a copy for ever, with nothing called lost that the operator could remove.
+    /// Gives up the origins of each snapshot that lacks nothing else, once no holder is waited for. They only spare a later load
+    /// some reading.
     pub(super) fn write_off_lost_origins(&mut self) {
-        let Self { tables, replication, members, cx, .. } = self;
-        if members.doubt_about_catalogue().is_some() || members.expects_copies() || tables.room.is_exhausted {
+        let view = self.view();
+        let members = view.members;
+        if members.doubt_about_catalogue().is_some()
+            || members.expects_copies()
+            || view.tables.room.is_exhausted
+        {
             return;
         }
-        let is_lost =
-            |id: &RunId| replication.is_lost(id.origins(), members) && !replication.lacks_shards(*id);
-        for id in Vec::from_iter(tables.snapshots.iter().map(|snapshot| snapshot.id()).filter(is_lost)) {
+        let is_lost = |id: &RunId| {
+            view.presence(&mut Survey::default(), [id.origins()]) > Presence::Away
+                && !view.replication.lacks_shards(*id)
+        };
+        let lost = Vec::from_iter(view.tables.snapshots.iter().map(|snapshot| snapshot.id()).filter(is_lost));
+        let Self { tables, replication, members, cx, .. } = self;
+        for id in lost {
             let snapshot = &tables.snapshots[id].graph.name;
             warn!(
                 snapshot,

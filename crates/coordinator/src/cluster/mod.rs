@@ -49,6 +49,7 @@ mod pieces;
 mod precautions;
 mod repeated_loads;
 mod restless;
+mod sides;
 mod slow;
 mod splits;
 #[cfg(test)]
@@ -197,8 +198,8 @@ impl Cluster {
         let after = |seconds: f64| self.cx.timestamp() + (seconds.min(FURTHEST_FINISH) * 1e3) as u64;
         Status {
             nodes: self.members.roster().statuses(),
-            drained: self.members.roster().former(Departure::Drained),
-            given_up: self.members.roster().former(Departure::GivenUp),
+            drained: self.members.roster().former(&[Departure::Drained]),
+            given_up: self.members.roster().former(&[Departure::GivenUp, Departure::Withholding]),
             coordinators: self.coordinators.statuses(),
             under_replicated: self.replication.under_replicated(&self.members),
             racks_with_both_copies: self.replication.racks_with_both_copies(&self.members),
@@ -252,6 +253,7 @@ impl Cluster {
         self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
+        self.members.announce_readiness(|members| self.replication.is_rebuilding(members), &mut self.cx);
         self.drop_vacated_layouts();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();
@@ -260,6 +262,7 @@ impl Cluster {
             self.reviewed_at = now;
             self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
+            self.choose_sides();
             self.release_slow_nodes();
             self.update_ring();
             self.end_overdue_epoch();
@@ -320,6 +323,7 @@ impl Cluster {
                 self.release_dependants();
             }
             self.record_activity();
+            self.members.record_room(&mut self.cx);
         }
         self.stamp_if_much_is_unstamped();
         let effects = self.cx.take_effects();

@@ -5,6 +5,8 @@
 
 use std::time::Duration;
 
+use phantom_storage::Object;
+
 use super::node::Node;
 use super::{Coordinators, Membership};
 use crate::ids::NodeId;
@@ -47,12 +49,13 @@ impl Membership {
         onset.is_some_and(|since| self.now < since + READ_ERRORS_PASS_WITHIN)
     }
 
-    /// A node that has copies which it may yet be able to read, however long it has failed to.
-    pub fn withholding_node(&self) -> Option<NodeId> {
-        self.roster.up().find(|&id| self.withholds(id))
+    /// The name of a node that may yet be able to read a copy of an object, however long it has failed to.
+    pub fn withholder_of(&self, object: Object) -> Option<&str> {
+        let present = self.roster.up().find(|&id| self.withholds(id));
+        present.map(|id| self.roster.process(id).id.as_str()).or_else(|| self.roster.withheld_by(object))
     }
 
-    /// Whether this is such a node.
+    /// Whether a node that is up has copies that it fails to read.
     pub fn withholds(&self, id: NodeId) -> bool {
         self.roster.get(id).and_then(|node| node.session.as_ref()?.withholds_since).is_some()
     }

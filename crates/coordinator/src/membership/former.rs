@@ -3,9 +3,8 @@
 //! A drained node exits, and most supervisors start it again. If it were then given copies, the operator who has been told
 //! that it holds nothing would switch it off with them. So it joins again only with a blank folder, or under another name.
 
-use std::collections::BTreeSet;
-
-use phantom_protocol::NodeHello;
+use phantom_protocol::{NodeHello, RunId};
+use phantom_storage::Object;
 
 use super::node::Node;
 use super::{Membership, Roster};
@@ -26,15 +25,33 @@ impl Roster {
         self.former.get(name)?.left.map(|(departure, _)| departure)
     }
 
-    /// The names of the nodes that have left in this way.
-    pub fn former(&self, departure: Departure) -> Vec<String> {
-        self.former.keys().filter(|name| self.departure_of(name) == Some(departure)).cloned().collect()
+    /// The record of a node that is in the cluster, or has left it.
+    pub(super) fn record_of(&self, name: &str) -> Option<&NodeRecord> {
+        self.former.get(name).or_else(|| Some(&self.get(self.named(name)?)?.record))
     }
 
-    /// Whether a node that calls has been drained, and has the folder that it had then.
+    /// The names of the nodes that have left in one of these ways.
+    pub fn former(&self, ways: &[Departure]) -> Vec<String> {
+        let has_left_so = |name: &&String| self.departure_of(name).is_some_and(|way| ways.contains(&way));
+        self.former.keys().filter(has_left_so).cloned().collect()
+    }
+
+    /// Whether a node that calls has a folder that has been drained, even if another has taken its name since.
     pub fn was_drained(&self, hello: &NodeHello) -> bool {
-        let name = &hello.process.id;
-        self.departure_of(name) == Some(Departure::Drained) && is_of_same_folder(&self.former[name], hello)
+        self.record_of(&hello.process.id).is_some_and(|record| match record.left {
+            Some((departure, _)) => departure == Departure::Drained && is_of_same_folder(record, hello),
+            // The successor's folder belongs to the cluster before it has a stamp.
+            None => hello.stamp.is_some() && is_of_same_folder(record, hello),
+        })
+    }
+
+    /// A node that may have left with a copy of an object, which it could not read then.
+    pub(super) fn withheld_by(&self, object: Object) -> Option<&str> {
+        let may_have_it = |record: &&NodeRecord| {
+            matches!(record.left, Some((Departure::Withholding, _)))
+                && Some(RunId(object.run)) <= record.last_stamp
+        };
+        self.former.values().find(may_have_it).map(|record| record.process.id.as_str())
     }
 
     /// Spot nodes come and go in any number, so one is remembered only if the operator has asked it to leave.
@@ -55,14 +72,9 @@ impl Roster {
 }
 
 impl Membership {
-    /// Whether this leader does not know what a node has, and the machine with the other copies may be missing too.
-    pub fn may_have_unseen_last_copy(&self, name: &str) -> bool {
-        let roster = &self.roster;
-        let given_up = roster.former.values().filter(|it| matches!(it.left, Some((Departure::GivenUp, _))));
-        let lacking = roster.down().chain(self.blank_nodes()).map(|node| roster.process(node));
-        let missing = lacking.chain(given_up.map(|record| &record.process)).filter(|process| !process.spot);
-        roster.named(name).and_then(|node| roster.get(node)).is_none_or(Node::is_unheard)
-            && BTreeSet::from_iter(missing.map(|process| &process.machine)).len() >= self.copies
+    /// Whether this leader does not know what a node has. It has never heard the node, or has given it up.
+    pub fn has_unseen_disk(&self, name: &str) -> bool {
+        self.roster.named(name).and_then(|node| self.roster.get(node)).is_none_or(Node::is_unheard)
     }
 
     /// Records that nothing is needed of a node that was given up.

@@ -32,18 +32,33 @@ pub(super) struct Holders {
     failing: Vec<NodeId>,
     /// Of the ring.
     attainable: Spread,
-    /// Of the ring and those nodes together.
+    /// Of the ring and all other nodes that have a session and are not leaving, even if they are cut off or their disks hang.
     wanted: Spread,
+    /// The same by each node's own label.
+    named: Spread,
 }
 
 impl Membership {
     /// How far apart copies on these nodes are, as far as the cluster keeps copies for that.
     pub fn spread<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> Spread {
-        let known = nodes.into_iter().filter_map(|&node| self.roster.get(node));
-        let mut ordinary = known.map(|node| &node.process).filter(|process| !process.spot);
+        self.spread_by(nodes, |node| node.process.rack.as_ref())
+    }
+
+    /// The same by each node's own label. That differs only if the nodes of one machine name several racks.
+    fn spread_as_named<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> Spread {
+        self.spread_by(nodes, |node| node.record.process.rack.as_ref().or(node.process.rack.as_ref()))
+    }
+
+    fn spread_by<'a>(
+        &self,
+        nodes: impl IntoIterator<Item = &'a NodeId>,
+        rack: fn(&Node) -> Option<&String>,
+    ) -> Spread {
+        let mut ordinary =
+            nodes.into_iter().filter_map(|&node| self.roster.get(node)).filter(|node| !node.is_spot());
         let Some(first) = ordinary.next() else { return Spread::Nothing };
-        let elsewhere = ordinary.filter(|other| self.copies > 1 && other.machine != first.machine);
-        let distances = elsewhere.map(|other| match other.rack.is_some() && other.rack == first.rack {
+        let elsewhere = ordinary.filter(|other| self.copies > 1 && other.machine() != first.machine());
+        let distances = elsewhere.map(|other| match rack(other).is_some() && rack(other) == rack(first) {
             true => Spread::OneRack,
             false => Spread::TwoRacks,
         });
@@ -75,7 +90,7 @@ impl Membership {
 
     /// Whether a shard that is whole on these nodes is on too few machines, or in one rack while two are up.
     pub fn are_short(&self, nodes: &[NodeId]) -> bool {
-        !self.reach(nodes.iter(), self.holders.wanted)
+        !self.reach(nodes.iter(), self.holders.wanted) || self.spread_as_named(nodes) < self.holders.named
     }
 
     /// Whether a part of the ring can keep copies as far apart as all of it can.
@@ -117,10 +132,13 @@ impl Membership {
         };
         let failing = self.roster.iter().filter(is_failing).map(|(id, _)| id).collect();
         let attainable = self.spread(self.ring.nodes());
-        let wanted = self.spread(self.ring.nodes().iter().chain(&sitting_out));
+        let stays = |&node: &NodeId| self.ring.contains(node) || !self.roster.is_draining(node);
+        let staying = Vec::from_iter(self.roster.up().filter(stays));
+        let wanted = self.spread(&staying);
+        let named = self.spread_as_named(&staying);
         let earlier = std::mem::replace(
             &mut self.holders,
-            Holders { sitting_out, unreliable, failing, attainable, wanted },
+            Holders { sitting_out, unreliable, failing, attainable, wanted, named },
         );
         earlier != self.holders
     }

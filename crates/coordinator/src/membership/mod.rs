@@ -20,6 +20,7 @@ mod holders;
 mod hung;
 mod node;
 mod outages;
+mod readiness;
 mod ring;
 mod room;
 mod roster;
@@ -64,6 +65,8 @@ pub struct Membership {
     roster: Roster,
     detector: FailureDetector,
     cuts: Cuts,
+    /// The nodes that stay in the ring in spite of their cuts, since jobs need what only they have.
+    favoured: BTreeSet<NodeId>,
     next_spot_probe_at: Duration,
     crashes: CrashLog,
     health: Health,
@@ -150,12 +153,12 @@ impl Membership {
     /// The name under which a node joins. That is its spare one if it has joined so before, or if another host or
     /// folder has the first. Only a folder that has been used can be an absent node's, which has moved.
     pub fn name_for(&self, hello: &NodeHello) -> String {
-        let namesake = self.roster.named(&hello.process.id).and_then(|id| self.roster.get(id));
-        let other = namesake.filter(|node| node.record.spare_name != hello.spare_name);
+        let name = &hello.process.id;
+        let is_up = self.roster.named(name).is_some_and(|node| self.roster.session_of(node).is_some());
+        let other = self.roster.record_of(name).filter(|record| record.spare_name != hello.spare_name);
         let is_new = hello.cluster.is_none();
-        let is_taken =
-            other.is_some_and(|it| it.session.is_some() || (is_new && it.record.spare_name.is_some()));
-        let is_known = |name| self.roster.named(name).is_some() || self.roster.departure_of(name).is_some();
+        let is_taken = other.is_some_and(|record| is_up || (is_new && record.spare_name.is_some()));
+        let is_known = |name| self.roster.record_of(name).is_some();
         let spare = hello.spare_name.as_ref().filter(|&spare| is_taken || is_known(spare));
         spare.unwrap_or(&hello.process.id).clone()
     }
@@ -177,7 +180,9 @@ impl Membership {
         if hello.is_disk_hung && !self.may_sit_out(hello) {
             return Some(hung::DISK_HANGS.into());
         }
-        let namesake = self.roster.get(self.roster.named(&process.id)?)?.session.as_ref()?;
+        // The nodes of a machine that is being given a new label are known.
+        let Some(known) = self.roster.named(&process.id) else { return self.roster.clash_of_racks(process) };
+        let namesake = self.roster.get(known)?.session.as_ref()?;
         (namesake.address != *address)
             .then(|| format!("a node named {} is already up at {}", process.id, namesake.address))
     }
@@ -203,6 +208,7 @@ impl Membership {
             roster: Roster::new(nodes),
             detector: FailureDetector::new(failure_timeout),
             cuts: Cuts::default(),
+            favoured: BTreeSet::new(),
             next_spot_probe_at: now,
             crashes: CrashLog::default(),
             health: Health::default(),

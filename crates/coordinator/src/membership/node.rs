@@ -65,6 +65,8 @@ pub(super) struct Session {
     pub is_endangered: bool,
     /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
     pub is_engaged: bool,
+    /// Whether it has been told that it is [ready](phantom_protocol::Order::Ready).
+    pub is_ready: bool,
     /// The name of a node that it cannot reach or be reached by, if it is left out for that.
     pub cut_from: Option<String>,
     /// Why it counts as slow, if it does.
@@ -87,6 +89,7 @@ impl Node {
     pub fn new(record: NodeRecord) -> Self {
         Self {
             process: record.process.clone(),
+            free_space: record.room.clone(),
             record,
             session: None,
             failures: 0,
@@ -95,7 +98,6 @@ impl Node {
             reconnected_at: VecDeque::new(),
             memory: Usage::default(),
             disk: DiskState::Answering,
-            free_space: None,
             hung_call_at: None,
             came_back_blank: false,
             is_written_off: false,
@@ -129,6 +131,7 @@ impl Node {
             withholds_since: hello.stock.is_withholding.then_some(now),
             is_endangered: hello.stock.is_endangered,
             is_engaged: false,
+            is_ready: false,
             cut_from: None,
             slow: None,
             slow_since: Duration::ZERO,

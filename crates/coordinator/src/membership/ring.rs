@@ -89,12 +89,32 @@ impl Membership {
         racks.values().filter(|machines| racks.len() == 2 && machines.len() == 1).flatten().copied().collect()
     }
 
-    /// Has one end of every cut sit out.
-    fn mark_cut_off(&mut self) {
+    /// The nodes that must sit out for cuts if these are favoured, each with the other end of its cut. None is favoured if too
+    /// few machines would then be left to store anything.
+    pub fn cover_of_cuts(&self, favoured: &BTreeSet<NodeId>) -> BTreeMap<NodeId, NodeId> {
         let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
         let machines = up.map(|(id, node)| (id, node.machine())).collect();
         let stores = |node| self.counts_copies_at(node) && !self.roster.process(node).spot;
-        let cut_off = self.cuts.cover(&machines, stores, &self.lone_racks(), self.copies);
+        let cover = self.cuts.cover(&machines, stores, &self.lone_racks(), favoured, self.copies);
+        let left =
+            Vec::from_iter(self.roster.up().filter(|&node| stores(node) && !cover.contains_key(&node)));
+        if favoured.is_empty() || self.roster.count_machines(&left) >= self.copies {
+            return cover;
+        }
+        self.cover_of_cuts(&BTreeSet::new())
+    }
+
+    /// Has the other ends of these nodes' cuts sit out, until no link is cut any more.
+    pub fn favour(&mut self, nodes: BTreeSet<NodeId>) {
+        self.favoured = nodes;
+    }
+
+    /// Has one end of every cut sit out.
+    fn mark_cut_off(&mut self) {
+        let cut_off = self.cover_of_cuts(&self.favoured);
+        if cut_off.is_empty() {
+            self.favoured.clear();
+        }
         let name = |(node, far_end)| (node, self.roster.process(far_end).id.clone());
         let mut cut_off: BTreeMap<_, _> = cut_off.into_iter().map(name).collect();
         for (id, node) in self.roster.iter_mut() {

@@ -2,18 +2,28 @@
 
 use std::collections::BTreeMap;
 
-use super::Roster;
+use phantom_storage::FreeSpace;
+
+use super::{Membership, Roster};
+use crate::context::Context;
+use crate::tables::records::Record;
+
+/// The room of no more nodes is added to one write.
+const RECORDED_AT_ONCE: usize = 16;
 
 impl Roster {
     /// The room on the disks that take copies, if half of their nodes have said, and more than one of several.
     ///
     /// A disk that several nodes share counts once. So that an outage shrinks nobody's quota, a node that is down counts as
-    /// it last said, or else as an average one.
+    /// it last said to any leader, or else as an average one.
     pub fn free_disk_bytes(&self) -> Option<u64> {
         let storing =
             self.iter().map(|(_, node)| node).filter(|node| !node.is_spot() && !node.record.draining);
-        let nodes = storing.clone().count();
-        let heard = Vec::from_iter(storing.filter_map(|node| node.free_space.as_ref()));
+        let mut storing = Vec::from_iter(storing);
+        // The last word on a shared disk counts.
+        storing.sort_by_key(|node| node.session.is_some());
+        let nodes = storing.len();
+        let heard = Vec::from_iter(storing.iter().filter_map(|node| node.free_space.as_ref()));
         // The few that have spoken may be the ones that are full.
         if heard.len() < nodes.div_ceil(2).max(nodes.clamp(1, 2)) {
             return None;
@@ -21,5 +31,25 @@ impl Roster {
         let disks = BTreeMap::from_iter(heard.iter().map(|(host, free)| ((host, free.device), free.bytes)));
         let bytes = disks.into_values().fold(0, u64::saturating_add);
         Some((bytes / heard.len() as u64).saturating_mul(nodes as u64))
+    }
+}
+
+impl Membership {
+    /// Brings the room in the nodes' records up to date, where it is too low or much too high. That is worth no write of its own.
+    pub fn record_room(&mut self, cx: &mut Context) {
+        if cx.changes().is_empty() {
+            return;
+        }
+        let outdated = self.roster.iter_mut().filter_map(|(_, node)| {
+            let (host, free) = node.free_space.as_ref().filter(|_| !node.is_spot())?;
+            let near = free.bytes..=free.bytes.saturating_add(free.bytes / 2);
+            let is_outdated = node.record.room.as_ref().is_none_or(|(_, room)| !near.contains(&room.bytes));
+            let bytes = free.bytes.saturating_add(free.bytes / 8);
+            is_outdated.then(|| (&mut node.record, (host.clone(), FreeSpace { bytes, ..*free })))
+        });
+        for (record, room) in outdated.take(RECORDED_AT_ONCE) {
+            record.room = Some(room);
+            cx.write(record.put());
+        }
     }
 }

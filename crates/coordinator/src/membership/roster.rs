@@ -202,6 +202,15 @@ impl Roster {
         self.nodes.get_mut(&node).expect("the node is known")
     }
 
+    /// Why a new node cannot be on the machine that it names, if that is up in another rack.
+    pub(super) fn clash_of_racks(&self, Process { machine, rack, .. }: &Process) -> Option<String> {
+        let mate = self.up().map(|node| self.process(node)).find(|mate| mate.machine == *machine)?;
+        let (own, other) = rack.as_ref().zip(mate.rack.as_ref())?;
+        (own != other).then(|| {
+            format!("the machine {machine} is in the rack {other}, not in {own}; give each machine a --machine of its own")
+        })
+    }
+
     pub(super) fn ring_of(&self, nodes: impl Iterator<Item = NodeId>) -> Ring {
         Ring::new(nodes.map(|id| (id, self.process(id))))
     }
@@ -216,6 +225,10 @@ impl Roster {
     ) -> NodeId {
         let known = self.named(&hello.process.id);
         let id = known.unwrap_or_else(|| NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0 + 1)));
+        // Only a new folder can have joined under the name of one that was drained, which must still be recognised.
+        let is_given_up = |record: &NodeRecord| record.left.is_some_and(|(way, _)| way != Departure::Drained);
+        let last_stamp =
+            self.record_of(&hello.process.id).filter(|it| !is_given_up(it)).and_then(|it| it.last_stamp);
         // One that was given up in the middle of its drain goes on with that, if it has its folder.
         let former = self.former.remove(&hello.process.id).filter(|record| is_of_same_folder(record, hello));
         let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
@@ -223,9 +236,10 @@ impl Roster {
             process: hello.process.clone(),
             spare_name: hello.spare_name.clone(),
             memory: hello.memory,
+            room: known.and_then(|id| self.nodes[&id].record.room.clone()),
             draining,
             left: None,
-            last_stamp: None,
+            last_stamp,
         };
         if known.is_none_or(|id| self.nodes[&id].record != record) {
             cx.write(record.put());

@@ -25,8 +25,7 @@ impl View<'_> {
         if let Some(wait) = self.describe_wait(self.replication.objects_of(snapshot)) {
             return format!("{loss}; {wait}, or load {name} again");
         }
-        let withheld = self.members.withholding_node().map_or_else(String::new, |node| {
-            let id = &self.members.roster().process(node).id;
+        let withheld = self.members.withholder_of(snapshot.ids()).map_or_else(String::new, |id| {
             format!(
                 ", or unreadable for now: node {id} holds back data that it cannot read, and its log says why"
             )
@@ -125,19 +124,26 @@ pub fn losses(view: View, names: &[String]) -> Result<Losses> {
     let listed = view.tables.snapshots.listed();
     let snapshots = Vec::from_iter(listed.filter(|it| is_lost(&mut view.replication.objects_of(it.id()))));
     let jobs = &view.tables.jobs;
-    let lost_results = jobs.all().filter(|job| is_lost(&mut results::objects(job)));
+    let lost_results = jobs.all().filter(|job| is_lost(&mut job.with_former().flat_map(results::objects)));
     let lost_results = Vec::from_iter(lost_results.map(|job| job.id));
 
     let lost_ids = BTreeSet::from_iter(snapshots.iter().map(|snapshot| snapshot.id()));
     let on_lost_snapshots = jobs.open().filter(|job| lost_ids.contains(&job.snapshot)).map(|job| job.id);
     let mut failing = BTreeSet::<JobId>::from_iter(on_lost_snapshots);
-    let mut causes = Vec::from_iter(lost_results.iter().chain(&failing).copied());
+    // Those that use a job which is being rerun wait for its new result.
+    let ended = lost_results.iter().filter(|&&id| !jobs.is_open(id));
+    let mut causes = Vec::from_iter(ended.chain(&failing).copied());
     while let Some(cause) = causes.pop() {
         causes.extend(jobs.dependants(cause).filter(|&dependant| failing.insert(dependant)));
     }
     let batches = BTreeSet::from_iter(lost_results.iter().chain(&failing).map(|&id| jobs[id].batch));
     let machines = unless_on.into_iter().map(|node| view.members.roster().process(node).machine.clone());
+    let may_hold_unlisted = |&node: &NodeId| {
+        view.members.has_unseen_disk(&view.members.roster().process(node).id)
+            || view.replication.needs_unlisted_of(node)
+    };
     Ok(Losses {
+        may_lose_unlisted: !view.tables.lists_everything() && nodes.iter().any(may_hold_unlisted),
         nodes: nodes.iter().map(|&node| view.members.roster().process(node).id.clone()).collect(),
         snapshots: snapshots.iter().map(|snapshot| snapshot.graph.name.clone()).collect(),
         results: lost_results.len() as u64,

@@ -47,7 +47,8 @@ impl View<'_> {
                 Presence::Imminent
             } else if may_be_on(members.awaited_nodes()) {
                 Presence::Away
-            } else if may_be_on(members.roster().down().collect()) || members.withholding_node().is_some() {
+            } else if may_be_on(members.roster().down().collect()) || members.withholder_of(object).is_some()
+            {
                 Presence::Overdue
             } else {
                 Presence::Gone

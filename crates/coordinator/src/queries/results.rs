@@ -262,7 +262,7 @@ pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
     (0..holders.first().map_or(0, Vec::len)).map(route).collect()
 }
 
-pub(super) fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
+pub fn objects(job: &JobRecord) -> impl Iterator<Item = Object> {
     job.output().into_iter().flat_map(|(output, _)| [output, job.snapshot.ids()])
 }
 

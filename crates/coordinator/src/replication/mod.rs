@@ -183,6 +183,15 @@ impl Replication {
             && distinct.all(|entry| entry.arrangement.is_spread(members))
     }
 
+    /// Whether some shard of a snapshot or an output has a whole copy, and lacks the other.
+    pub fn is_rebuilding(&self, members: &Membership) -> bool {
+        let mut seen = BTreeSet::new();
+        let distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
+        distinct
+            .flat_map(|entry| entry.arrangement.whole())
+            .any(|nodes| !nodes.is_empty() && !members.are_spread(&nodes))
+    }
+
     /// Whether some shard of a snapshot or an output has no whole copy.
     pub fn is_anything_missing(&self) -> bool {
         self.unsettled_data().any(|entry| !entry.arrangement.has_every_shard)
@@ -197,9 +206,17 @@ impl Replication {
         })
     }
 
-    /// The snapshots and outputs whose copies may not be where they belong.
+    /// Whether a node has, or went down with, something that the catalogue does not list and that has too few copies.
+    pub fn needs_unlisted_of(&self, node: NodeId) -> bool {
+        self.unlisted.depends_on(node)
+    }
+
+    /// The snapshots and outputs whose copies may not be where they belong. No job needs origins, so those that are missing
+    /// hold up nothing.
     fn unsettled_data(&self) -> impl Iterator<Item = &Entry> {
-        self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint).map(|(_, it)| it)
+        let data = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
+        data.filter(|(object, it)| it.arrangement.has_every_shard || *object != it.snapshot.origins())
+            .map(|(_, it)| it)
     }
 
     /// Whether some node is fetching copies, which takes memory there and at their holders.

@@ -10,7 +10,7 @@ pub use memory::{Fault, MemoryDisk};
 use serde::{Deserialize, Serialize};
 
 /// The room that is left on a file system.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FreeSpace {
     /// Tells the file system from the others of its host, since several nodes may share one.
     pub device: u64,

@@ -88,7 +88,8 @@ envFrom: [{secretRef: {name: {{ . | quote }}}}]
 ports:
   - {name: clients, containerPort: 7400}
   - {name: peers, containerPort: 7401}
-# A node is ready once it has joined. A standby fails /readyz, and a rolling update would wait for it for ever.
+# A node is ready once it has joined, and missing copies are rebuilt.
+# A standby fails /readyz, and a rolling update would wait for it for ever.
 readinessProbe:
   httpGet: {scheme: HTTPS, port: clients, path: {{ eq (last .) "coordinator" | ternary "/healthz" "/readyz" }}}
 args:

@@ -313,3 +313,12 @@ fn a_reload_reruns_the_lost_result_that_a_job_on_another_snapshot_uses() {
     rig.wait(1);
     assert_eq!(rig.running(), [1]);
 }
+
+#[test]
+fn give_up_counts_the_former_result_of_a_job_that_is_being_rerun() {
+    let mut rig = two_results();
+    rig.switch_partners_off();
+    rig.load("second");
+    rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
+    assert_eq!(crate::queries::losses::losses(rig.cluster.view(), &[]).unwrap().results, 2);
+}

@@ -3,7 +3,7 @@
 use super::*;
 
 impl Rig {
-    fn drain(&mut self, node: usize) -> api::Result<()> {
+    pub(super) fn drain(&mut self, node: usize) -> api::Result<()> {
         self.act(|cluster| cluster.drain(&format!("n{node}")))
     }
 }
@@ -89,6 +89,10 @@ fn the_holders_of_what_is_kept_for_a_record_that_is_set_aside_are_not_drained_wh
     rig.wait(100);
     assert!(rig.drain(holders[0]).unwrap_err().message.contains("set aside"));
     rig.start(holders[1]);
+    rig.wait(30);
+    assert!(rig.drain(holders[0]).unwrap_err().message.contains("set aside"));
+    rig.start(holders[0]);
+    rig.kill(holders[0]);
     rig.wait(30);
     rig.drain(holders[0]).unwrap();
 }

@@ -170,6 +170,10 @@ fn origins_that_are_lost_are_written_off_but_not_those_that_are_away_with_their_
     rig.disks[holders[0]].remove(&(id.origins(), 0));
     rig.start(holders[0]);
     rig.wait(30);
+    assert!(rig.cluster.replication.lists(id.origins()), "the other holder may return");
+    assert_eq!(rig.cluster.status().under_replicated, 0);
+    rig.act(|cluster| cluster.give_up_nodes(&[])).unwrap();
+    rig.wait(30);
     assert_eq!(rig.cluster.status().under_replicated, 0);
     rig.hand_over();
     assert!(!rig.cluster.replication.lists(id.origins()));

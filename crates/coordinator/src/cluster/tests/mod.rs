@@ -9,6 +9,7 @@ mod away;
 mod backfill;
 mod bounds;
 mod calls;
+mod certainty;
 mod commands;
 mod commits;
 mod contest;
@@ -195,6 +196,8 @@ struct Rig {
     silent: Range<usize>,
     /// The nodes whose disks hang.
     hung: Vec<usize>,
+    /// The nodes that have been called ready.
+    ready: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
     passes: BTreeMap<RunId, BTreeMap<usize, Pass>>,
     /// The sums that nodes are working on, with each member's order.
@@ -252,6 +255,7 @@ impl Rig {
             spots: 0..0,
             silent: 0..0,
             hung: Vec::new(),
+            ready: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
             rotten_packs: BTreeMap::new(),

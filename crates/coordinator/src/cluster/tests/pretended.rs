@@ -46,6 +46,7 @@ impl Rig {
             }
             Order::Lease(clock) => drop(self.leases.insert(node, clock)),
             Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
+            Order::Ready => self.ready.push(node),
             Order::Checkpoint(run) => self.asked_to_save.push(run),
             Order::Epoch(_) => {
                 self.passes.clear();

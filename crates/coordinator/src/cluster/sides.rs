@@ -1,0 +1,54 @@
+//! Which side of a cut works.
+//!
+//! What is stored during a cut is on one side only. If that side then comes to sit out, repair can bring nothing across, and
+//! the jobs that need it would wait for the link. So the sides change places, if fewer jobs are stranded that way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tracing::info;
+
+use super::Cluster;
+use crate::ids::NodeId;
+use crate::queries::results;
+
+impl Cluster {
+    /// The caller then updates the ring.
+    pub(super) fn choose_sides(&mut self) {
+        let members = &self.members;
+        let cut_off =
+            BTreeSet::from_iter(members.roster().up().filter(|&node| members.roster().is_cut_off(node)));
+        if cut_off.is_empty() {
+            return;
+        }
+        let needs = self.holders_for_open_jobs();
+        let count_stranded = |out: &BTreeSet<NodeId>| -> usize {
+            let stranded =
+                needs.iter().filter(|(shards, _)| shards.iter().any(|holders| holders.is_subset(out)));
+            stranded.map(|(_, jobs)| jobs).sum()
+        };
+        let is_out_of_reach = |holders: &&BTreeSet<NodeId>| holders.is_subset(&cut_off);
+        let favoured =
+            needs.iter().flat_map(|(shards, _)| shards).filter(is_out_of_reach).flatten().copied().collect();
+        let instead = members.cover_of_cuts(&favoured).into_keys().collect();
+        if count_stranded(&instead) < count_stranded(&cut_off) {
+            info!("the other side of a cut sits out, since jobs need what only this one has");
+            self.members.favour(favoured);
+        }
+    }
+
+    /// For each set of open jobs that read the same objects, the holders of each shard of those, and the number of jobs.
+    fn holders_for_open_jobs(&self) -> Vec<(BTreeSet<BTreeSet<NodeId>>, usize)> {
+        let jobs = &self.tables.jobs;
+        let mut inputs = BTreeMap::<_, usize>::new();
+        for job in jobs.open().filter(|job| !job.awaits_load) {
+            let used = job.uses.iter().filter_map(|used| jobs.job(used.job).ok()).flat_map(results::objects);
+            *inputs.entry((job.snapshot, BTreeSet::from_iter(used))).or_default() += 1;
+        }
+        let with_holders = |((snapshot, used), count)| {
+            let objects = self.replication.objects_of(snapshot).chain(used);
+            let shards = objects.filter_map(|object| self.replication.holders(object)).flatten();
+            (shards.map(BTreeSet::from_iter).collect(), count)
+        };
+        inputs.into_iter().map(with_holders).collect()
+    }
+}

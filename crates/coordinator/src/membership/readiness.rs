@@ -1,0 +1,25 @@
+//! When a node is ready. A supervisor takes that as leave to stop the next machine, and perhaps to discard its disk.
+
+use phantom_protocol::Order;
+
+use super::Membership;
+use crate::context::Context;
+
+impl Membership {
+    /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something.
+    pub fn announce_readiness(&mut self, is_rebuilding: impl FnOnce(&Self) -> bool, cx: &mut Context) {
+        if self.roster.iter().filter_map(|(_, node)| node.session.as_ref()).all(|session| session.is_ready) {
+            return;
+        }
+        let lacks_machines = self.too_few_machines().is_some() || self.doubt_about_catalogue.is_some();
+        let is_whole = self.is_assembled && !lacks_machines && !is_rebuilding(self);
+        for (_, node) in self.roster.iter_mut() {
+            // A node that has its data must not hold up the start of those that the cluster waits for.
+            let is_ready = is_whole || node.is_spot() || (lacks_machines && !node.came_back_blank);
+            if let Some(session) = node.session.as_mut().filter(|session| is_ready && !session.is_ready) {
+                session.is_ready = true;
+                cx.send(session.id, Order::Ready);
+            }
+        }
+    }
+}
