@@ -62,6 +62,9 @@ def _exact_column(values: Any) -> Any:
     if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
         return values
     types = set(map(type, values))
+    # pandas' missing time passes for a `datetime`, and is the year 1 to Arrow.
+    if "pandas" in sys.modules and type(missing := sys.modules["pandas"].NaT) in types:
+        return _exact_column([None if it is missing else it for it in values])
     if any(issubclass(it, datetime) for it in types):
         values = [datetime.combine(it, time()) if type(it) is date else it for it in values]
         if any(getattr(it, "nanosecond", 0) > 0 for it in values):
@@ -97,7 +100,9 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
 def _since_1970(text: str, unit: timedelta) -> int:
     """A printed date or time in some unit. Python's years end at 9999, but the calendar repeats every 400."""
     text = text.removesuffix("Z")
-    # One that is beyond any calendar, as DuckDB's infinity is, is printed as that number.
+    if text.endswith("infinity"):
+        return int(text.replace("infinity", str(2**31 - 1 if unit.days else 2**63 - 1)))
+    # Any other that is beyond the calendar is printed as its number.
     if text.removeprefix("-").isdigit():
         return int(text)
     year, month, rest = text.rsplit("-", 2)

@@ -17,14 +17,15 @@ use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use crate::frame::{self, invalid};
-use crate::network::{Opening, Purpose};
+use crate::member_hosts::MemberHosts;
+use crate::network::{Opening, Purpose, read_opening};
 use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
 use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
 use crate::turns::Turns;
 use crate::{
-    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Receiver, Request, Sender, party_at,
-    session,
+    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Place, Receiver, Request, Sender,
+    party_at, session,
 };
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
@@ -103,6 +104,7 @@ impl Server {
         let server = Arc::new(self);
         let patience = listener.network.silence_timeout.base;
         let strangers = ConnectionLimit::for_strangers(listener.network.max_strangers, patience);
+        let members = Arc::<MemberHosts>::default();
         let mut connections = JoinSet::new();
         let (turns, grant_turns) = Turns::new();
         connections.spawn(grant_turns);
@@ -115,21 +117,31 @@ impl Server {
             match accepted {
                 Ok(connection) => {
                     let eviction = Eviction::default();
-                    let place = strangers.admit(connection.peer.map(party_at), &eviction).await;
+                    let host = connection.peer;
+                    let reserved = members.reserve(host);
+                    let place = match reserved {
+                        Some(_) => None,
+                        None => Some(strangers.admit(host.map(party_at), &eviction).await),
+                    };
+                    let members = members.clone();
                     let server = server.clone();
                     let network = listener.network.clone();
                     let turns = turns.clone();
                     let free_accepts = free_accepts.clone();
                     let served = async move {
-                        let (connection, opening) = tokio::select! {
+                        let mut connection = tokio::select! {
                             biased;
                             opened = turns.step_through(network.answer(connection)) => opened?,
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
-                        place.authenticated();
+                        drop(reserved);
+                        place.into_iter().for_each(Place::authenticated);
+                        members.add(host);
                         free_accepts.add_permits(
                             MOST_FREE_ACCEPTS.saturating_sub(free_accepts.available_permits()).min(2),
                         );
+                        // Its caller takes the handshake for ended, so it must not be evicted any more.
+                        let opening = read_opening(&mut connection).await?;
                         server.serve_connection(&network, connection, opening).await
                     };
                     connections.spawn(served.map(|ended| {
@@ -186,11 +198,12 @@ impl Server {
         callers_timeout: Duration,
         own_timeout: &SilenceTimeout,
     ) -> io::Result<()> {
-        let Connection { mut reader, mut writer, mut sent, mut received, .. } = connection;
+        let Connection { mut reader, mut writer, mut sent, mut received, arrivals, .. } = connection;
         while !timeout(IDLE_TIMEOUT, reader.fill_buf()).await??.is_empty() {
             let reply = async {
                 let ((name, request), bulk) =
-                    rpc::receive::<EncodedRequest>(&mut reader, &mut received, own_timeout).await?;
+                    rpc::receive::<EncodedRequest>(&mut reader, &mut received, &arrivals, own_timeout)
+                        .await?;
                 if let Some(reason) = &refusal {
                     return Ok(Err(reason.clone()));
                 }
@@ -225,7 +238,7 @@ mod tests {
 
     use super::*;
     use crate::pipes::Pipes;
-    use crate::sockets::{BACKLOG, Sockets};
+    use crate::sockets::{BACKLOG, Sockets, Tcp};
     use crate::{Client, Secret};
 
     const TIMEOUT: Duration = Duration::from_secs(3);
@@ -321,6 +334,28 @@ mod tests {
         };
         let answers = JoinSet::from_iter((0..MEMBERS).map(call)).join_all().await;
         assert_eq!(answers.iter().flatten().count(), MEMBERS);
+    }
+
+    #[tokio::test]
+    async fn a_members_host_keeps_a_handshake_that_strangers_would_evict() {
+        let network = Network::tcp(Secret::new("secret")).with_max_strangers(1);
+        let listener =
+            network.clone().with_silence_timeout(Duration::ZERO).listen(&"127.0.0.1:0".into()).await.unwrap();
+        let address = Address::new("127.0.0.1", listener.port());
+        tokio::spawn(Server::new().serve(listener));
+        // It has no sessions, and so hangs up once it knows who has called.
+        network.session::<(), ()>(&address).await.unwrap().1.receive().await.unwrap_err();
+
+        let mut slow = Tcp.connect(&address).await.unwrap();
+        let mut strangers = try_join_all((0..20).map(|_| Tcp.connect(&address))).await.unwrap();
+        _ = futures::future::select_all(strangers.iter_mut().map(|it| it.reader.fill_buf().boxed())).await;
+        Secret::new("secret").call(&mut slow, None).await.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_handshake_that_is_evicted_is_begun_again() {
+        let (client, address) = serve(&Shared { delay: TIMEOUT / 2, ..Shared::default() }).await;
+        try_join_all((0..70).map(|_| client.call(&address, &Ping))).await.unwrap();
     }
 
     #[tokio::test(start_paused = true)]
