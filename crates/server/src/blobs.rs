@@ -166,7 +166,9 @@ pub fn node_routes(blobs: Arc<dyn Blobs>, signer: Signer, buffer_bytes: u64) -> 
 
 async fn ready(State(server): State<Arc<BlobServer>>) -> Result<&'static str, Failure> {
     let reason = "this node has yet to join a leader, or copies are still being rebuilt";
-    Ok(server.blobs.is_ready().then_some("ok\n").ok_or_else(|| ErrorKind::Unavailable.because(reason))?)
+    // Links cannot be checked without the leader's time.
+    let is_ready = (server.signer.clock)().is_some() && server.blobs.is_ready();
+    Ok(is_ready.then_some("ok\n").ok_or_else(|| ErrorKind::Unavailable.because(reason))?)
 }
 
 async fn blob(
@@ -305,7 +307,7 @@ mod tests {
     #[phantom_api::async_trait]
     impl Blobs for Sevens {
         fn is_ready(&self) -> bool {
-            false
+            true
         }
 
         async fn is_permitted(&self, _: &str) -> Result<bool> {
