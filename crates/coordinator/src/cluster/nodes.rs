@@ -65,6 +65,7 @@ impl Cluster {
         }
         let Some(node) = self.members.roster().node_of(session) else { return };
         self.members.note_sign_of_life(node);
+        self.history.note_touch(&self.members.roster().process(node).id, self.cx.now());
         if self.members.bypassed().contains(&node) {
             self.call_off_hedge();
         }
@@ -86,7 +87,7 @@ impl Cluster {
                 self.cx.send(session, Order::Found(found));
             }
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
-            Report::Kept(_) | Report::LacksBase | Report::Permit(_) => {}
+            Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
@@ -369,7 +370,7 @@ impl Cluster {
     /// Gives up what was stalled, and returns the nodes that were bypassed.
     fn settle_hedge(&mut self) -> BTreeSet<NodeId> {
         self.runs.drop_stalled(self.members.roster(), &mut self.cx);
-        self.members.end_bypass()
+        self.members.abandon_bypass()
     }
 
     fn note_incident(&mut self, is_involved: impl Fn(&Attempt) -> bool) {

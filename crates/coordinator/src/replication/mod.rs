@@ -170,7 +170,8 @@ impl Replication {
     /// report of damage to it, that is not known until the next listing.
     pub fn is_durable(&self, object: Object, members: &Membership) -> bool {
         let is_spread = |entry: &Entry| entry.arrangement.is_spread(members);
-        self.inventory.get(object).is_some_and(|entry| self.inventory.is_settled(object) || is_spread(entry))
+        let is_settled = self.inventory.is_settled(object) && !members.doubts_its_ring();
+        self.inventory.get(object).is_some_and(|entry| is_settled || is_spread(entry))
             && self.workers.values().all(|worker| !worker.spoilt.contains(&object))
     }
 
@@ -181,6 +182,15 @@ impl Replication {
         self.workers.values().all(|worker| worker.spoilt.is_empty())
             && self.unlisted.count_unsettled() == 0
             && distinct.all(|entry| entry.arrangement.is_spread(members))
+    }
+
+    /// Whether some shard of a snapshot or an output has a whole copy, and lacks the other.
+    pub fn is_rebuilding(&self, members: &Membership) -> bool {
+        let mut seen = BTreeSet::new();
+        let distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
+        distinct
+            .flat_map(|entry| entry.arrangement.whole())
+            .any(|nodes| !nodes.is_empty() && !members.are_spread(&nodes))
     }
 
     /// Whether some shard of a snapshot or an output has no whole copy.
@@ -197,9 +207,17 @@ impl Replication {
         })
     }
 
-    /// The snapshots and outputs whose copies may not be where they belong.
+    /// Whether a node has, or went down with, something that the catalogue does not list and that has too few copies.
+    pub fn needs_unlisted_of(&self, node: NodeId) -> bool {
+        self.unlisted.depends_on(node)
+    }
+
+    /// The snapshots and outputs whose copies may not be where they belong. No job needs origins, so those that are missing
+    /// hold up nothing.
     fn unsettled_data(&self) -> impl Iterator<Item = &Entry> {
-        self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint).map(|(_, it)| it)
+        let data = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
+        data.filter(|(object, it)| it.arrangement.has_every_shard || *object != it.snapshot.origins())
+            .map(|(_, it)| it)
     }
 
     /// Whether some node is fetching copies, which takes memory there and at their holders.

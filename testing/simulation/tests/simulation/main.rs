@@ -1,7 +1,9 @@
 //! The simulation's tests, in one binary so that they are linked once.
 
+mod away;
 mod copies;
 mod embedded;
+mod forgetting;
 mod greetings;
 mod links;
 mod racks;

@@ -18,12 +18,12 @@ fn two_results() -> Rig {
 }
 
 impl Rig {
-    fn switch_partners_off(&mut self) {
+    pub(super) fn switch_partners_off(&mut self) {
         PARTNERS.into_iter().for_each(|node| self.kill(node));
         self.wait(10);
     }
 
-    fn switch_partners_on(&mut self) {
+    pub(super) fn switch_partners_on(&mut self) {
         PARTNERS.into_iter().for_each(|node| self.start(node));
         self.wait(30);
     }
@@ -312,4 +312,13 @@ fn a_reload_reruns_the_lost_result_that_a_job_on_another_snapshot_uses() {
     rig.load("second");
     rig.wait(1);
     assert_eq!(rig.running(), [1]);
+}
+
+#[test]
+fn give_up_counts_the_former_result_of_a_job_that_is_being_rerun() {
+    let mut rig = two_results();
+    rig.switch_partners_off();
+    rig.load("second");
+    rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
+    assert_eq!(crate::queries::losses::losses(rig.cluster.view(), &[]).unwrap().results, 2);
 }

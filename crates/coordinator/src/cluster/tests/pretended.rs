@@ -46,6 +46,7 @@ impl Rig {
             }
             Order::Lease(clock) => drop(self.leases.insert(node, clock)),
             Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
+            Order::Ready => self.ready.push(node),
             Order::Checkpoint(run) => self.asked_to_save.push(run),
             Order::Epoch(_) => {
                 self.passes.clear();
@@ -166,6 +167,7 @@ impl Rig {
             kept: None,
             clock: self.now,
             leased_at: self.leases.get(&node).copied(),
+            has_leader: false,
             milestones: self.stamps[node].and(self.milestones.get(&node).copied()).unwrap_or_default(),
             crash: None,
             is_disk_hung: false,
