@@ -112,7 +112,12 @@ pub(crate) fn refusal(reason: impl Display) -> io::Error {
     io::Error::other(Refusal(reason.to_string()))
 }
 
-/// Turns the error of a file that is missing on a disk into `None`.
+/// The [`refusal`] of a call on something that is not there.
+pub(crate) fn absence(reason: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::NotFound, Refusal(reason.to_owned()))
+}
+
+/// Turns the error of a file that is missing into `None`.
 pub fn if_there<T>(outcome: io::Result<T>) -> io::Result<Option<T>> {
     match outcome {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

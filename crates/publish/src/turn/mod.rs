@@ -328,7 +328,9 @@ impl Turn {
         let is_copied = self.place.store().moves() == Moves::ByCopy;
         let copies = BTreeSet::from_iter(change.new.iter().filter(|_| is_copied).map(|(_, name)| name));
         let verdicts = self.place.for_each(&found, |entry| {
-            match copies.contains(&entry.name) && Origin::of(&self.place, entry)?.is_none() {
+            match copies.contains(&entry.name)
+                && if_there(Origin::of(&self.place, entry))?.flatten().is_none()
+            {
                 true => self.fence.remove(self, &entry.name).map(|()| false),
                 false => Ok(true),
             }

@@ -63,3 +63,18 @@ pub fn abort(place: &Place, turn: &Place, entry: &Entry) -> io::Result<()> {
     // A refusal means that it has ended already, or that these credentials may abort nothing.
     upload.abort().or_else(|error| if Outage::behind(&error).is_some() { Err(error) } else { Ok(()) })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_may_go_between_its_listing_and_its_abort() {
+        let place = Place::at("s3://memory/ended-upload");
+        let turn = Turn::open(&place, phantom_store::Mode::Private).unwrap();
+        let name = record(&turn, "part", "1").unwrap();
+        let listed = turn.own.entries().unwrap().into_iter().find(|entry| entry.name == name).unwrap();
+        turn.own.remove(&name).unwrap();
+        abort(&place, &turn.own, &listed).unwrap();
+    }
+}

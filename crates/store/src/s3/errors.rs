@@ -7,7 +7,7 @@ use object_store::RetryError;
 use object_store::client::{HttpError, HttpErrorKind};
 use regex::Regex;
 
-use crate::error::refusal;
+use crate::error::{absence, refusal};
 use crate::{Outage, Reach};
 
 /// The errors with which S3 asks for a request to be repeated, whatever their status.
@@ -44,7 +44,7 @@ pub fn explain(error: object_store::Error) -> io::Error {
     let keys = "check AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or the profile";
     let reason = match (code, &error) {
         (Some("NoSuchBucket"), _) => "there is no such bucket".to_owned(),
-        (_, object_store::Error::NotFound { .. }) => "there is no such object or folder".to_owned(),
+        (_, object_store::Error::NotFound { .. }) => return absence("there is no such object or folder"),
         (Some("InvalidObjectState"), _) => "it is archived, as in Glacier; restore it first".to_owned(),
         (Some("RequestTimeTooSkewed"), _) => {
             "S3 refused the request, because this machine's clock is wrong".to_owned()
