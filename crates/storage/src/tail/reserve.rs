@@ -4,20 +4,21 @@
 
 use std::io;
 
-use super::{FILE, Tail};
+use super::{BASE_SHARE, FILE, Tail, share_of};
 use crate::disk::{Disk, File};
 
 const RESERVE: &str = "tail.reserve";
 const RESERVE_BYTES: usize = 256 << 10;
 
 impl Tail {
-    /// Puts room by, unless there is some or the disk has none.
+    /// Puts room by, unless there is some or the disk has little. Its last bytes are for the removals that free it.
     pub(super) fn fill_reserve(&mut self, disk: &dyn Disk) {
         let is_whole = |file: Box<dyn File>| file.size().is_ok_and(|size| size == RESERVE_BYTES as u64);
         let fill = |file: Box<dyn File>| file.write_at(0, &vec![0; RESERVE_BYTES]).and_then(|()| file.sync());
         self.has_reserve = self.has_reserve
             || disk.open(RESERVE).is_ok_and(is_whole)
-            || disk.create(RESERVE).and_then(fill).and_then(|()| disk.sync()).is_ok();
+            || (share_of(disk, BASE_SHARE) >= RESERVE_BYTES as u64
+                && disk.create(RESERVE).and_then(fill).and_then(|()| disk.sync()).is_ok());
     }
 
     /// Makes the reserve the newest file, unless it is too small for so many `bytes`.
@@ -52,6 +53,14 @@ mod tests {
     use super::*;
     use crate::MemoryDisk;
     use crate::disk::Fault;
+
+    #[test]
+    fn the_last_free_bytes_of_a_disk_are_not_put_by() {
+        let disk = MemoryDisk::default();
+        disk.set_fault(Some(Fault::NearlyFull(2 * RESERVE_BYTES as u64)));
+        Tail::default().keep(&disk, vec![Note::Latest("write".into())]).unwrap();
+        assert_eq!(disk.list().unwrap(), [FILE]);
+    }
 
     #[test]
     fn a_full_disk_takes_notes_across_restarts_and_again_after_it_has_had_room() {
