@@ -120,7 +120,11 @@ impl Plan {
         if std::fs::read(&path).is_ok_and(|stored| stored == bytes) {
             return Ok(());
         }
-        crate::files::replace_durably(&path, &bytes)
+        crate::files::replace_durably(&path, &bytes).or_else(|error| match Self::read(dir) {
+            // An earlier build has written the same plan in its own way.
+            Ok(Some(stored)) if serde_json::to_vec_pretty(&stored)? == bytes => Ok(()),
+            _ => Err(error),
+        })
     }
 
     /// The plan for `shape`, which keeps whatever of `old` holds data.
