@@ -20,6 +20,7 @@ mod holders;
 mod hung;
 mod node;
 mod outages;
+mod readiness;
 mod ring;
 mod room;
 mod roster;
@@ -64,6 +65,8 @@ pub struct Membership {
     roster: Roster,
     detector: FailureDetector,
     cuts: Cuts,
+    /// The nodes that stay in the ring in spite of their cuts, since jobs need what only they have.
+    favoured: BTreeSet<NodeId>,
     next_spot_probe_at: Duration,
     crashes: CrashLog,
     health: Health,
@@ -76,6 +79,8 @@ pub struct Membership {
     holders: Holders,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
     bypassed: BTreeSet<NodeId>,
+    /// The nodes whose bypass another fault has ended, and that have neither spoken nor failed since.
+    still_silent: BTreeSet<NodeId>,
     /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
     is_assembled: bool,
     /// What the catalogue's history last gave as the reason that nothing can be committed.
@@ -150,12 +155,12 @@ impl Membership {
     /// The name under which a node joins. That is its spare one if it has joined so before, or if another host or
     /// folder has the first. Only a folder that has been used can be an absent node's, which has moved.
     pub fn name_for(&self, hello: &NodeHello) -> String {
-        let namesake = self.roster.named(&hello.process.id).and_then(|id| self.roster.get(id));
-        let other = namesake.filter(|node| node.record.spare_name != hello.spare_name);
+        let name = &hello.process.id;
+        let is_up = self.roster.named(name).is_some_and(|node| self.roster.session_of(node).is_some());
+        let other = self.roster.record_of(name).filter(|record| record.spare_name != hello.spare_name);
         let is_new = hello.cluster.is_none();
-        let is_taken =
-            other.is_some_and(|it| it.session.is_some() || (is_new && it.record.spare_name.is_some()));
-        let is_known = |name| self.roster.named(name).is_some() || self.roster.departure_of(name).is_some();
+        let is_taken = other.is_some_and(|record| is_up || (is_new && record.spare_name.is_some()));
+        let is_known = |name| self.roster.record_of(name).is_some();
         let spare = hello.spare_name.as_ref().filter(|&spare| is_taken || is_known(spare));
         spare.unwrap_or(&hello.process.id).clone()
     }
@@ -177,7 +182,9 @@ impl Membership {
         if hello.is_disk_hung && !self.may_sit_out(hello) {
             return Some(hung::DISK_HANGS.into());
         }
-        let namesake = self.roster.get(self.roster.named(&process.id)?)?.session.as_ref()?;
+        // The nodes of a machine that is being given a new label are known.
+        let Some(known) = self.roster.named(&process.id) else { return self.roster.clash_of_racks(process) };
+        let namesake = self.roster.get(known)?.session.as_ref()?;
         (namesake.address != *address)
             .then(|| format!("a node named {} is already up at {}", process.id, namesake.address))
     }
@@ -203,6 +210,7 @@ impl Membership {
             roster: Roster::new(nodes),
             detector: FailureDetector::new(failure_timeout),
             cuts: Cuts::default(),
+            favoured: BTreeSet::new(),
             next_spot_probe_at: now,
             crashes: CrashLog::default(),
             health: Health::default(),
@@ -212,6 +220,7 @@ impl Membership {
             ring_changed_at: now,
             holders: Holders::default(),
             bypassed: BTreeSet::new(),
+            still_silent: BTreeSet::new(),
             is_assembled: false,
             doubt_about_catalogue: None,
             may_be_cut_off: false,
@@ -298,6 +307,7 @@ impl Membership {
 
     pub fn note_sign_of_life(&mut self, node: NodeId) {
         self.detector.hear(node, self.now);
+        self.still_silent.remove(&node);
     }
 
     /// Records that a node's session has ended, and whether that interrupted any work. Its failures have now
@@ -314,6 +324,7 @@ impl Membership {
         }
         self.roster.disconnect(id);
         self.detector.unwatch(id);
+        self.still_silent.remove(&id);
         self.health.forget(id);
         self.cuts.remove_node(id);
         self.crashes.note_failure(id, self.now.saturating_sub(self.failure_timeout));
@@ -391,6 +402,7 @@ impl Membership {
         self.roster.node_mut(node).record.last_stamp = last_stamp;
         self.roster.remove(node, departure, cx);
         self.detector.unwatch(node);
+        self.still_silent.remove(&node);
         self.health.forget(node);
         self.cuts.remove_node(node);
         self.crashes.take_incident(node);
@@ -412,6 +424,12 @@ impl Membership {
     /// Returns the nodes that were bypassed.
     pub fn end_bypass(&mut self) -> BTreeSet<NodeId> {
         std::mem::take(&mut self.bypassed)
+    }
+
+    /// As [`Self::end_bypass`], although they have not spoken. Their copies stay in doubt.
+    pub fn abandon_bypass(&mut self) -> BTreeSet<NodeId> {
+        self.still_silent.extend(&self.bypassed);
+        self.end_bypass()
     }
 
     /// Lets nothing start for a while.
