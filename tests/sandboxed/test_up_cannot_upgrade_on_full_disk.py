@@ -1,4 +1,4 @@
-"""A local cluster is started on a full disk, with a `cluster.json` that this build would write differently."""
+"""A local cluster starts on a full disk, with a `cluster.json` that this build would write differently."""
 
 import json
 import os
