@@ -10,7 +10,7 @@ const RESERVE_BYTES: u64 = 256 << 10;
 
 /// The files for which nothing accounts, on the disk of a node that has been started so often.
 ///
-/// No tail grows long here, so one is given a number only by a restart that finds damage at its end, or when a reserve takes its place. A base is named after
+/// No tail grows long here, so one is given a number only by a restart that finds damage at its end, by a scrub that finds rot, or when a reserve takes its place. A base is named after
 /// the next such number. Values are set aside only if neither of their slots is sound.
 pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
     let names = disk.list()?;
@@ -20,8 +20,12 @@ pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
             && *name != RESERVE
             && disk.open_to_read(name).and_then(|file| file.size()).is_ok_and(|size| size >= RESERVE_BYTES)
     };
-    let tails =
-        (0..starts.saturating_sub(1) + names.iter().filter(was_reserve).count()).take_while(is_there).count();
+    let is_rotten = |name: &&String| {
+        name.strip_prefix("tail.").is_some_and(|number| number.parse::<u64>().is_ok())
+            && contents(disk, name).is_ok_and(|bytes| !are_sound_notes(&bytes))
+    };
+    let set_aside = names.iter().filter(|name| was_reserve(name) || is_rotten(name)).count();
+    let tails = (0..starts.saturating_sub(1) + set_aside).take_while(is_there).count();
     let mut own = Vec::from(["values", "tail", "tail.base", RESERVE].map(String::from));
     own.extend((0..tails).map(|number| format!("tail.{number}")));
     own.extend((0..=tails).map(|number| format!("tail.base.{number}")));
@@ -31,10 +35,26 @@ pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
     Ok(names.into_iter().filter(|name| !own.contains(name)).collect())
 }
 
-fn has_sound_slot(disk: &MemoryDisk, name: &str) -> io::Result<bool> {
+fn contents(disk: &MemoryDisk, name: &str) -> io::Result<Vec<u8>> {
     let file = disk.open_to_read(name)?;
     let mut bytes = vec![0; file.size()? as usize];
     file.read_at(0, &mut bytes)?;
+    Ok(bytes)
+}
+
+/// Each note follows its length and its checksum.
+fn are_sound_notes(mut bytes: &[u8]) -> bool {
+    while let ([length, checksum, ..], _) = bytes.as_chunks() {
+        match bytes[8..].split_at_checked(u32::from_le_bytes(*length) as usize) {
+            Some((note, rest)) if phantom_runtime::checksum(note).to_le_bytes() == *checksum => bytes = rest,
+            _ => return false,
+        }
+    }
+    bytes.is_empty()
+}
+
+fn has_sound_slot(disk: &MemoryDisk, name: &str) -> io::Result<bool> {
+    let bytes = contents(disk, name)?;
     let (slots, _) = bytes.as_chunks::<SLOT_BYTES>();
     Ok(slots.iter().any(|slot| slot[..4] == phantom_runtime::checksum(&slot[4..]).to_le_bytes()))
 }
