@@ -89,7 +89,7 @@ impl Cluster {
             }
             _ if self.runs.count_fault(run, fault, self.cx.now()) => {
                 if !(matches!(fault, Fault::OutOfMemory(_) | Fault::NoRoom(_))
-                    && self.retry_on_other_nodes(run))
+                    && self.retry_on_other_nodes(run, &fault.to_string()))
                 {
                     self.give_up(work, fault);
                 }
@@ -223,7 +223,7 @@ impl Cluster {
             let layout = self.runs.layouts().find(|layout| Some(layout.id) == attempt.layout());
             let shortfall = layout.and_then(|layout| leeway::shortfall(self.view(), pass, layout));
             let reason = shortfall.as_deref().unwrap_or(reason);
-            if !self.retry_on_other_nodes(run) {
+            if !self.retry_on_other_nodes(run, reason) {
                 self.fail_pass(id, &format!("the job does not fit: {reason}"));
             }
             return;

@@ -4,7 +4,7 @@
 //! is named by its *floor*, the least [budget](super::memory::budget) of its nodes. Work is refused for memory only when no
 //! floor is left to try.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::JobId;
 use phantom_protocol::RunId;
@@ -67,6 +67,8 @@ pub struct Refit {
     pub snapshot: RunId,
     job: JobId,
     misfit: Misfit,
+    /// Whether the layout itself has not fitted, which holds for every job on the snapshot.
+    is_for_layout: bool,
     floor: u64,
 }
 
@@ -76,12 +78,29 @@ impl Refit {
         let snapshot = view.tables.jobs[job].snapshot;
         let graph = &view.tables.snapshots.get(snapshot)?.graph;
         // A layout lacks the smallest nodes of its floor if there were no shards left for them.
-        let misfit =
-            Misfit { floor: misfit.floor.min(floor_of(view, snapshot).unwrap_or(u64::MAX)), ..misfit };
+        let misfit = Misfit {
+            floor: misfit.floor.min(in_force(view, snapshot).map_or(u64::MAX, |refit| refit.floor)),
+            ..misfit
+        };
         let mut misfits = view.runs.floors.misfits.get(&job).cloned().unwrap_or_default();
         misfits.add(misfit);
         let has_room = |floor, ring: &Ring| sizing::layout(graph, ring.nodes().len()).build_peak <= floor;
-        Some(Self { snapshot, job, misfit, floor: misfits.next_floor(view.members, has_room)? })
+        Some(Self {
+            snapshot,
+            job,
+            misfit,
+            is_for_layout: false,
+            floor: misfits.next_floor(view.members, has_room)?,
+        })
+    }
+
+    /// What is left to try for a snapshot whose layout has not fitted. If nothing is, only because one job has ruled floors out
+    /// for its own size, the error is that job, which must fail alone.
+    pub fn after_layout(view: View, snapshot: RunId, misfit: Misfit) -> Result<Self, Option<JobId>> {
+        let owner = in_force(view, snapshot).map(|refit| refit.job);
+        let job = owner.or_else(|| view.open_jobs_on(snapshot).first().copied()).ok_or(None)?;
+        let refit = Self::after(view, job, misfit).ok_or(view.runs.floors.large_jobs.get(&job).copied())?;
+        Ok(Self { is_for_layout: true, ..refit })
     }
 }
 
@@ -89,6 +108,8 @@ impl Refit {
 #[derive(Default)]
 pub struct Floors {
     misfits: BTreeMap<JobId, Misfits>,
+    /// The jobs that have not fitted beside some layout.
+    large_jobs: BTreeSet<JobId>,
     /// By snapshot. Each holds for as long as its job is open.
     refits: BTreeMap<RunId, Refit>,
 }
@@ -97,6 +118,8 @@ impl Floors {
     pub fn note(&mut self, refit: Refit, is_open: impl Fn(JobId) -> bool) {
         self.misfits.retain(|&job, _| is_open(job));
         self.refits.retain(|_, refit| is_open(refit.job));
+        self.large_jobs.retain(|&job| is_open(job));
+        self.large_jobs.extend((!refit.is_for_layout).then_some(refit.job));
         self.misfits.entry(refit.job).or_default().add(refit.misfit);
         self.refits.insert(refit.snapshot, refit);
     }
@@ -104,10 +127,9 @@ impl Floors {
 
 /// The nodes that a snapshot's next layout over the ring is to have.
 pub fn ring_for(view: View, snapshot: RunId) -> Ring {
-    view.members.ring_from(floor_of(view, snapshot).unwrap_or(0))
+    view.members.ring_from(in_force(view, snapshot).map_or(0, |refit| refit.floor))
 }
 
-fn floor_of(view: View, snapshot: RunId) -> Option<u64> {
-    let refit = view.runs.floors.refits.get(&snapshot)?;
-    view.tables.jobs.is_open(refit.job).then_some(refit.floor)
+fn in_force(view: View<'_>, snapshot: RunId) -> Option<&Refit> {
+    view.runs.floors.refits.get(&snapshot).filter(|refit| view.tables.jobs.is_open(refit.job))
 }

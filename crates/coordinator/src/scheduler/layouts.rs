@@ -177,13 +177,13 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict 
         if view.members.shuns_nodes() {
             return Decision::RecallSlowNodes(view.open_jobs_on(snapshot)).into();
         }
-        let refit = |&job| Refit::after(view, job, Misfit::new(memory, nodes, roster));
-        if let Some(refit) = view.open_jobs_on(snapshot).first().and_then(refit) {
-            return Decision::Refit(refit).into();
-        }
         let shortfall = memory::shortfall(memory, nodes, roster);
         let reason = format!("snapshot {} does not fit: {shortfall}", stored.graph.name);
-        return fail_unless_nodes_return(view, snapshot, reason);
+        return match Refit::after_layout(view, snapshot, Misfit::new(memory, nodes, roster)) {
+            Ok(refit) => Decision::Refit(refit).into(),
+            Err(Some(job)) if !view.members.awaits_nodes() => Decision::FailJob(job, reason).into(),
+            Err(_) => fail_unless_nodes_return(view, snapshot, reason),
+        };
     }
     let is_replaced =
         |layout: &&Layout| layout.snapshot == snapshot && !layout.group.spans_ring() && !spans_ring;

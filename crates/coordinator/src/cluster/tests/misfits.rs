@@ -1,5 +1,6 @@
 //! A small machine that joins makes no work fail.
 
+use phantom_algorithms::Copies;
 use phantom_protocol::memory::Shares;
 
 use super::*;
@@ -98,4 +99,34 @@ fn a_job_with_more_edges_than_a_groups_nodes_can_number_runs_on_the_whole_ring()
     rig.tell(members(&rig.passes)[0], Report::Run(run, Event::Failed(Fault::NoRoom("too many".into()))));
     rig.wait(60);
     assert_eq!(members(&rig.passes), [0, 1, 2, 3], "{:?}", rig.job(1));
+}
+
+#[test]
+fn a_job_that_needs_large_machines_fails_alone_when_too_few_of_them_are_left() {
+    let mut rig = Rig::new(16, None);
+    rig.edges = 200_000_000;
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    let graph = rig.cluster.tables.snapshots.named("h").unwrap().graph.clone();
+    // Every layout is reported as this small, and only the prediction keeps one from a single node.
+    rig.edges = 0;
+    let small = crate::sizing::layout(&graph, 15).build_peak;
+    let large = crate::sizing::layout(&graph, 2).build_peak;
+    let job = phantom_format::jobs::parse_job(&lone(0, "ann")).unwrap();
+    while config().algorithms.footprint(&[&job], &rig.census, Copies::Streamed, 1).total() <= small {
+        rig.census.vertices += 1 << 16;
+    }
+    rig.change_leader();
+    for node in 0..16 {
+        rig.memory = Some(Shares::limit_for(if node < 2 { large } else { small }));
+        rig.start(node);
+    }
+    rig.submit_to("h", vec![lone(0, "ann")], 1);
+    rig.wait(1);
+    assert_eq!(members(&rig.passes), [0, 1], "{:?}", rig.job(1));
+
+    rig.kill(0);
+    rig.census = census();
+    rig.submit_to("h", vec![lone(1, "bob")], 1);
+    rig.wait(80);
+    assert_eq!([1, 2].map(|id| rig.job(id).state), [JobState::Failed, JobState::Running]);
 }
