@@ -6,7 +6,7 @@
 
 **Cause.** `commit_load` decides afresh whether the load may have the name.
 
-**Fix.** The name is the load's from its acceptance on, also under the next leader. A snapshot of other input that is not gone for good at the commit is renamed `NAME-moved-1`. So a node that
+**Fix.** The name is the load's from its acceptance on, also under the next leader, unless it was accepted as a repeat and its input has changed since. A snapshot of other input that is not gone for good at the commit is renamed `NAME-moved-1`. So a node that
 comes or goes just before the commit no longer fails the load either.
 
 **Test.** `a_load_that_has_taken_a_lost_snapshots_name_ends_although_that_returns` in `crates/coordinator/src/cluster/tests/away.rs`.

@@ -6,8 +6,8 @@
 
 **Cause.** The operator always took the name from a user. A rerun looked under the name that its batch had given.
 
-**Fix.** A load of the operator's that would make a user's lost snapshot again is made for that user. A job means whichever snapshot has the present name of its own, and a reload keeps the former names.
+**Fix.** A load of the operator's that would make a user's lost snapshot again is made for that user, and the operator can repeat it and submit to it. A job means whichever snapshot has the present name of its own, and a reload keeps the former names.
 
 **Test.** `the_operators_reload_of_a_users_lost_snapshot_runs_her_jobs` in `crates/coordinator/src/cluster/tests/away.rs`.
 
-**Cost.** The operator who wants such a name for the same input must remove the lost snapshot first.
+**Cost.** The user can remove that snapshot, and the operator must remove it to load other input under its name.

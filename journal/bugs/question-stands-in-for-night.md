@@ -7,8 +7,9 @@ reported a good night for it, so `PhantomNightIsMissing` could not fire.
 
 **Cause.** `good_nights` in `crates/server/src/metrics.rs` takes a snapshot's largest batch for its night, and compares it with no other snapshot's.
 
-**Fix.** A night also needs over a quarter of the jobs of the largest earlier batch on any snapshot whose name differs only in its digits.
+**Fix.** A night also needs over a quarter of the jobs of the median first batch on the earlier snapshots whose names differ only in their digits.
+The largest earlier batch will not do, since one analyst's sweep would then void all later nights.
 
 **Test.** `one_question_is_no_night_where_earlier_nights_were_large` in `crates/server/src/metrics.rs`.
 
-**Cost.** A night that really shrinks to a quarter raises the alert until the larger batches are removed or expire. Names such as `monday` and `tuesday` are not compared.
+**Cost.** A night that really shrinks to a quarter raises the alert until half of the kept nights are that small. Questions count again once half of the kept snapshots have had no night. Names such as `monday` and `tuesday` are not compared.

@@ -23,7 +23,7 @@ pub fn locate(
     loaded_by: Option<&str>,
 ) -> Result<(Arc<Snapshot>, Vec<Route>, Rights)> {
     let (snapshot, rights) = rights::named(view, user, name)?;
-    snapshots::check_is_expected(name, snapshot.graph.user.as_deref(), user, loaded_by)?;
+    snapshots::check_is_expected(view, name, snapshot.graph.user.as_deref(), user, loaded_by)?;
     let id = snapshot.id();
     if let Some(kind) = view.presence_of(id).refusal() {
         return Err(kind.because(view.describe_loss(id)));

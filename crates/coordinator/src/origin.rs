@@ -121,6 +121,11 @@ impl Origin {
         });
     }
 
+    /// Whether a load of the operator's has made it, or repeated it.
+    pub fn is_of_operator(&self) -> bool {
+        self.successes.iter().any(|success| success.user.is_none())
+    }
+
     /// How long ago a load by any of these `users` last succeeded. Uptime stands still while the cluster is down, and a new
     /// leader's clock may be behind, so it is the longer of what the two say.
     pub fn age(&self, users: [Option<&str>; 2], cx: &Context) -> Option<Duration> {

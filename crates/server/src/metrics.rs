@@ -172,16 +172,22 @@ fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]
 
 /// By snapshot, when a night last ended with a result for every job. A night is a batch with more than half as many jobs
 /// as the snapshot's largest, so that a question in the daytime neither stands in for one nor spoils one. In case the night never
-/// came, it also needs over a quarter as many as the largest earlier batch of its [`series`].
+/// came, it also needs over a quarter as many as the earlier snapshots of its [`series`] usually had in their first batch.
 fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<u64>), u64> {
     let mut by_snapshot = BTreeMap::<_, Vec<_>>::new();
-    let mut largest_by_series = BTreeMap::<_, u32>::new();
+    let mut first_sizes = BTreeMap::<_, Vec<u32>>::new();
+    let mut usual_sizes = BTreeMap::new();
     let size = |batch: &BatchSummary| batch.jobs + batch.removed;
     for batch in batches {
-        let largest = largest_by_series.entry(series(&batch.graph)).or_default();
-        *largest = size(batch).max(*largest);
-        if 4 * size(batch) > *largest {
-            by_snapshot.entry((batch.graph.as_str(), batch.loaded_at)).or_default().push(batch);
+        let snapshot = (batch.graph.as_str(), batch.loaded_at);
+        let of_series = first_sizes.entry(series(&batch.graph)).or_default();
+        let usual = *usual_sizes.entry(snapshot).or_insert_with(|| {
+            let median = of_series.get(of_series.len().saturating_sub(1) / 2).copied().unwrap_or(0);
+            of_series.insert(of_series.partition_point(|&it| it < size(batch)), size(batch));
+            median
+        });
+        if 4 * size(batch) > usual {
+            by_snapshot.entry(snapshot).or_default().push(batch);
         }
     }
     let last_end = |own: Vec<&BatchSummary>| {
@@ -232,7 +238,14 @@ mod tests {
 
     #[test]
     fn one_question_is_no_night_where_earlier_nights_were_large() {
-        let batches = [("night-1", 20), ("night-2", 1), ("night-3", 1), ("night-4", 15), ("small-1", 1)];
+        let batches = [
+            ("night-1", 20),
+            ("night-1", 100),
+            ("night-2", 20),
+            ("night-3", 1),
+            ("night-4", 15),
+            ("small-1", 1),
+        ];
         let batches = batches.map(|(graph, jobs)| BatchSummary {
             graph: graph.into(),
             jobs,
@@ -241,6 +254,6 @@ mod tests {
             ..Default::default()
         });
         let good = Vec::from_iter(good_nights(&batches).into_keys().map(|(name, _)| name));
-        assert_eq!(good, ["night-1", "night-4", "small-1"]);
+        assert_eq!(good, ["night-1", "night-2", "night-4", "small-1"]);
     }
 }

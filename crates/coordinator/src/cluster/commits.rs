@@ -110,7 +110,7 @@ impl Cluster {
         let splits = self.take_splits_of_load(key);
         let load = self.close_load(key);
         record.graph.loaded_at = Some(self.cx.timestamp());
-        record.origin.note_success(load.user.as_deref(), &self.cx);
+        load.loaders().for_each(|loader| record.origin.note_success(loader, &self.cx));
         record.first_layout = attempt
             .built_layout(self.cx.now())
             .map(|layout| (layout.group.nodes().len(), layout.censuses.most));

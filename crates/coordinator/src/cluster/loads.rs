@@ -25,7 +25,7 @@ impl Cluster {
         let user = request.load.user.as_deref();
         let asked = Definition::of_plan(&planned, mirroring, user);
         let name = &request.load.name;
-        if !interrupted::keeps_its_name(self.view(), request) {
+        if !interrupted::displaces_namesake(self.view(), request) {
             snapshots::check_may_take_name(self.view(), name, user, Some(&asked))?;
         }
         if interrupted::named(self.view(), name, user).next().is_some() {
@@ -44,6 +44,7 @@ impl Cluster {
         }
         let former_input = planned.former_fingerprint.loaded_by(request.load.user.as_deref());
         let mut load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        load.is_for_owner = for_owner.is_some();
         self.succeed_interrupted_loads(request, &mut load);
         self.adopt_unanswered_batches(&load, &former_input);
         self.fail_jobs_of_displaced_loads(&load);

@@ -35,7 +35,7 @@ impl Cluster {
         {
             None => self.begin_load(request, planned, mirroring).map(|()| None),
             Some(Holder::Load(load)) => {
-                check_is_same(Definition::of_load(load), user).map_err(|difference| {
+                check_is_same(Definition::of_load(load), load.user.as_deref()).map_err(|difference| {
                     ErrorKind::Conflict
                         .because(format!("snapshot {name} is already being loaded, {difference}"))
                 })?;
@@ -62,7 +62,7 @@ impl Cluster {
         self.stop_load(key);
         let load = self.close_load(key);
         info!(snapshot = load.name, "a snapshot has come back while the same was being loaded");
-        self.tables.snapshots.note_repeat(snapshot, load.user.as_deref(), &mut self.cx);
+        load.loaders().for_each(|loader| self.tables.snapshots.note_repeat(snapshot, loader, &mut self.cx));
         load.tickets().iter().for_each(|ticket| self.note_outcome(Some(ticket), Ok(snapshot.0.to_string())));
         self.stamp();
         self.release_early_jobs(load, snapshot);

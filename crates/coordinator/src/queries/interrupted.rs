@@ -26,6 +26,13 @@ pub fn keeps_its_name(view: View, request: &Request) -> bool {
     })
 }
 
+/// Whether that one was also accepted with other input than the snapshot of its name has, which was then gone for good.
+pub fn displaces_namesake(view: View, request: &Request) -> bool {
+    let load = asked_for_by(view, request).filter(|_| keeps_its_name(view, request));
+    let namesake = view.tables.snapshots.named(&request.load.name).ok();
+    load.zip(namesake).is_some_and(|(load, snapshot)| snapshot.input.as_ref() != Some(&load.input))
+}
+
 /// Those of this name that `user` may end.
 pub fn named<'a>(view: View<'a>, name: &str, user: Option<&str>) -> impl Iterator<Item = &'a LoadRecord> {
     loads(view)

@@ -157,10 +157,10 @@ pub fn asked_for_with<'a>(view: View<'a>, key: &LoadKey) -> Option<&'a Load> {
 /// all rights. The operator repeats nothing of a user's, and takes the name instead.
 pub fn repeatable<'a>(view: View<'a>, name: &str, user: Option<&str>) -> Option<Holder<'a>> {
     if let Some(load) = view.loads.named(name) {
-        return (load.user.as_deref() == user).then_some(Holder::Load(load));
+        return load.loaders().any(|loader| loader == user).then_some(Holder::Load(load));
     }
     let (snapshot, rights) = rights::named(view, user, name).ok()?;
-    let is_taken_over = user.is_none() && snapshot.graph.user.is_some();
+    let is_taken_over = user.is_none() && snapshot.graph.user.is_some() && !snapshot.origin.is_of_operator();
     let is_whole = view.presence_of(snapshot.id()) == Presence::Here;
     (rights.is_all() && is_whole && !is_taken_over).then_some(Holder::Snapshot(snapshot))
 }
@@ -291,18 +291,24 @@ pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<(Rights, Option<
         )));
     }
     let rights = rights::to_name(view, batch.user.as_deref(), name)?;
-    check_is_expected(name, loader.as_deref(), batch.user.as_deref(), batch.loaded_by.as_deref())?;
+    check_is_expected(view, name, loader.as_deref(), batch.user.as_deref(), batch.loaded_by.as_deref())?;
     Ok((rights, loader.clone()))
 }
 
 /// Refuses to answer `user` from the snapshot of a `loader` who is not themselves, the operator or the one that they have named.
 pub fn check_is_expected(
+    view: View,
     name: &str,
     loader: Option<&str>,
     user: Option<&str>,
     loaded_by: Option<&str>,
 ) -> Result<()> {
+    let is_of_operator = match view.loads.named(name).filter(|load| load.user.as_deref() == loader) {
+        Some(load) => load.is_for_owner,
+        None => view.tables.snapshots.named(name).is_ok_and(|snapshot| snapshot.origin.is_of_operator()),
+    };
     let reason = match (loader, loaded_by) {
+        (_, None) if user.is_none() && is_of_operator => return Ok(()),
         (Some(loader), None) if user != Some(loader) => format!(
             "snapshot {name} was loaded by the user {loader}, {NOT_YOURS}; if you mean theirs, say \
              `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"

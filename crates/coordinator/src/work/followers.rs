@@ -43,6 +43,11 @@ impl Load {
         followers.chain([(&self.key, &self.request)]).find(|(own, _)| *own == key).map(|(_, request)| request)
     }
 
+    /// Its user, and the operator too if they have asked for it in that user's place.
+    pub fn loaders(&self) -> impl Iterator<Item = Option<&str>> {
+        std::iter::once(self.user.as_deref()).chain(self.is_for_owner.then_some(None))
+    }
+
     /// The request that began it, and those that follow it.
     pub fn requests(&self) -> Vec<Follower> {
         let own =

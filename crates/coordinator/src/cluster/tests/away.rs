@@ -298,6 +298,36 @@ fn the_operators_reload_of_a_users_lost_snapshot_runs_her_jobs() {
 }
 
 #[test]
+fn the_operator_can_repeat_and_use_the_reload_of_a_users_snapshot() {
+    for is_still_loading in [false, true] {
+        let mut rig = Rig::new(6, None);
+        rig.begin(&load_request("hers", "h", 1000, Some("ann"))).unwrap();
+        rig.switch_partners_off();
+        rig.loads_hang = is_still_loading;
+        for key in ["again", "repeat"] {
+            rig.ask_for_load(&load_request(key, "h", 1000, None)).unwrap();
+        }
+        let submission = Submission { graph: "h".into(), ..rig.submission(vec![lone(0, "a")]) };
+        rig.act(|cluster| cluster.submit(submission)).unwrap();
+        assert_eq!(rig.cluster.graphs().len(), 2);
+    }
+}
+
+#[test]
+fn a_repeated_load_whose_input_changes_with_the_leader_displaces_no_snapshot_that_may_return() {
+    let (file, first) = super::upgrades::some_file();
+    let repeat = Request::new(LoadRequest { key: "repeat".into(), ..first.load.clone() });
+    let mut rig = Rig::new(6, None);
+    rig.begin(&first).unwrap();
+    rig.switch_partners_off();
+    rig.loads_hang = true;
+    rig.ask_for_load(&repeat).unwrap();
+    std::fs::write(file.path(), "src,dst\n1,2\n2,3\n").unwrap();
+    rig.hand_over();
+    assert!(rig.ask_for_load(&repeat).unwrap_err().message.contains("from other files"));
+}
+
+#[test]
 fn a_reload_reruns_the_lost_result_that_a_job_on_another_snapshot_uses() {
     let mut rig = Rig::new(6, None);
     rig.submit(vec![json!({"name": "monday", "algorithm": "cc"})]);
