@@ -27,8 +27,7 @@ pub fn write(
     let object = Object::at(&turn.place.show(name))?;
     let by_upload = || {
         let upload = Upload::begin(object.clone())?;
-        let record = format!("{OLD_PREFIX}{RECORD_INFIX}{:016x}", random());
-        Object::at(&turn.own.show(&record))?.create(format!("{name}\n{}", upload.id).into())?;
+        let record = record(turn, name, &upload.id)?;
         let part = fill(&upload)?;
         // Whoever ends the turn from now on finds the record.
         turn.check()?;
@@ -44,6 +43,13 @@ pub fn write(
     }
 }
 
+/// Records in a `turn` the `id` of an upload to the object `name`, and returns the record's name.
+pub fn record(turn: &Turn, name: &str, id: &str) -> io::Result<String> {
+    let record = format!("{OLD_PREFIX}{RECORD_INFIX}{:016x}", random());
+    Object::at(&turn.own.show(&record))?.create(format!("{name}\n{id}").into())?;
+    Ok(record)
+}
+
 /// Aborts the upload to `place` that an `entry` of a `turn` records, if it is such a record.
 pub fn abort(place: &Place, turn: &Place, entry: &Entry) -> io::Result<()> {
     let is_record = entry.name.strip_prefix(OLD_PREFIX).is_some_and(|rest| rest.starts_with(RECORD_INFIX));
@@ -56,4 +62,19 @@ pub fn abort(place: &Place, turn: &Place, entry: &Entry) -> io::Result<()> {
     let upload = Upload { object: Object::at(&place.show(name))?, id: id.to_owned() };
     // A refusal means that it has ended already, or that these credentials may abort nothing.
     upload.abort().or_else(|error| if Outage::behind(&error).is_some() { Err(error) } else { Ok(()) })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_record_may_go_between_its_listing_and_its_abort() {
+        let place = Place::at("s3://memory/ended-upload");
+        let turn = Turn::open(&place, phantom_store::Mode::Private).unwrap();
+        let name = record(&turn, "part", "1").unwrap();
+        let listed = turn.own.entries().unwrap().into_iter().find(|entry| entry.name == name).unwrap();
+        turn.own.remove(&name).unwrap();
+        abort(&place, &turn.own, &listed).unwrap();
+    }
 }
