@@ -12,7 +12,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Copies
 
 - [Disks that are mounted over two stopped nodes](bugs/unannounced-mount-hides-data.md) hide their data.
-- Copies are placed without regard to a disk's size, so disks that are over about 85% full can fill after a loss.
+- A load deals its shards evenly, so a disk that is much smaller than the others fills and is left out. [Repair](bugs/copies-ignore-room.md) counts a disk's room once for each node that shares it.
 
 ## Access and quotas
 

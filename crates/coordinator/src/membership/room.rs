@@ -6,12 +6,18 @@ use phantom_storage::FreeSpace;
 
 use super::{Membership, Roster};
 use crate::context::Context;
+use crate::placement::DiskRoom;
 use crate::tables::records::Record;
 
 /// The room of no more nodes is added to one write.
 const RECORDED_AT_ONCE: usize = 16;
 
 impl Roster {
+    /// The room on each node's disk, as it last said.
+    pub fn disk_room(&self) -> DiskRoom {
+        DiskRoom::new(self.iter().filter_map(|(id, node)| Some((id, node.free_space.as_ref()?.1.bytes))))
+    }
+
     /// The room on the disks that take copies, if half of their nodes have said, and more than one of several.
     ///
     /// A disk that several nodes share counts once. So that an outage shrinks nobody's quota, a node that is down counts as

@@ -2,19 +2,21 @@
 //!
 //! A shard's *replicas* are the nodes that should keep its copies, and with them the shard's part of every
 //! checkpoint and output. An *assignment* gives each shard a node to compute on it, which is one of its replicas
-//! whenever balance allows. Both are pure functions of who is up and who holds what, so the catalogue stores neither.
+//! whenever balance allows. Both are pure functions of who is up, who holds what and who has room, so the catalogue stores neither.
 
 mod assignment;
 mod partners;
 mod replicas;
 mod ring;
+mod room;
 mod splits;
 #[cfg(test)]
 mod tests;
 
 pub use assignment::{assign, assign_in_runs};
-pub use replicas::replicas;
+pub use replicas::{replicas, replicas_within};
 pub use ring::Ring;
+pub use room::DiskRoom;
 pub use splits::{Split, split_replicas};
 
 use crate::ids::NodeId;

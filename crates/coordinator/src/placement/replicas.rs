@@ -1,15 +1,28 @@
 //! Chooses where each shard's copies belong, moving as few as it can.
 
 use super::partners::Partners;
-use super::{ByShard, Ring};
+use super::{ByShard, DiskRoom, Ring};
 
 /// Gives each shard `copies` replicas on different ordinary machines, given the nodes that hold it now. They are in
 /// different racks if the ring has two.
 ///
 /// The ring has at least `copies` machines, and `copies` is 1 or 2.
 pub fn replicas(held: &ByShard, ring: &Ring, copies: usize) -> ByShard {
+    replicas_within(held, ring, copies, 0, &mut DiskRoom::default())
+}
+
+/// The same for shards of so many bytes each, whose new copies go where there is `room`.
+pub fn replicas_within(
+    held: &ByShard,
+    ring: &Ring,
+    copies: usize,
+    shard_bytes: u64,
+    room: &mut DiskRoom,
+) -> ByShard {
     let mut replicas = Replicas {
         ring,
+        shard_bytes,
+        room,
         partners: Partners::new(ring),
         positions: vec![Vec::new(); held.len()],
         load: vec![0; ring.ordinary_nodes().len()],
@@ -26,6 +39,8 @@ pub fn replicas(held: &ByShard, ring: &Ring, copies: usize) -> ByShard {
 
 struct Replicas<'a> {
     ring: &'a Ring,
+    shard_bytes: u64,
+    room: &'a mut DiskRoom,
     partners: Partners,
     /// By shard.
     positions: Vec<Vec<usize>>,
@@ -101,9 +116,13 @@ impl Replicas<'_> {
                 if place_in_run(shard) < run / 2 {
                     partners.reverse();
                 }
+                let partners =
+                    self.room.narrow(self.ring, Some(self.positions[shard][0]), partners, self.shard_bytes);
                 let idlest =
                     partners.into_iter().min_by_key(|&position| self.load[position] + room[position]);
-                self.add(shard, idlest.expect("there are two machines"));
+                let idlest = idlest.expect("there are two machines");
+                self.room.take(self.ring.nodes[idlest], self.shard_bytes);
+                self.add(shard, idlest);
             }
         }
     }
@@ -115,7 +134,10 @@ impl Replicas<'_> {
             (0..self.load.len()).filter(|&position| self.load[position] * 2 < share).collect();
         for _ in 0..share {
             for &position in &newcomers {
-                if let Some((shard, copy)) = self.copy_to_take(position) {
+                if let Some((shard, copy)) = self.copy_to_take(position)
+                    && self.room.fits(self.ring.nodes[position], self.shard_bytes)
+                {
+                    self.room.take(self.ring.nodes[position], self.shard_bytes);
                     self.load[std::mem::replace(&mut self.positions[shard][copy], position)] -= 1;
                     self.load[position] += 1;
                 }

@@ -3,8 +3,8 @@
 //! Splits differ in size and are shared between snapshots, so all of them are placed together, by the bytes that each node
 //! holds. There may be a hundred thousand, so each is looked at only a few times.
 
-use super::Ring;
 use super::partners::Partners;
+use super::{DiskRoom, Ring};
 use crate::ids::NodeId;
 
 /// Nodes give up copies in turns, in each of which they keep so many times their share. The fullest thus give first.
@@ -20,7 +20,7 @@ pub struct Split {
 }
 
 /// Gives each split its replicas, on the same terms as [`replicas`](super::replicas) does for shards.
-pub fn split_replicas(splits: &[Split], ring: &Ring, copies: usize) -> Vec<Vec<NodeId>> {
+pub fn split_replicas(splits: &[Split], ring: &Ring, copies: usize, room: &mut DiskRoom) -> Vec<Vec<NodeId>> {
     let partners = Partners::new(ring);
     let nodes_of_partners = |machine| {
         let others = (0..ring.machines()).filter(|&other| partners.are(machine, other));
@@ -29,6 +29,7 @@ pub fn split_replicas(splits: &[Split], ring: &Ring, copies: usize) -> Vec<Vec<N
     let mut placement = Placement {
         ring,
         splits,
+        room,
         partners: (0..ring.machines()).map(nodes_of_partners).collect(),
         everyone: (0..ring.ordinary_nodes().len()).collect(),
         positions: vec![Vec::new(); splits.len()],
@@ -43,6 +44,7 @@ pub fn split_replicas(splits: &[Split], ring: &Ring, copies: usize) -> Vec<Vec<N
 
 struct Placement<'a> {
     ring: &'a Ring,
+    room: &'a mut DiskRoom,
     splits: &'a [Split],
     /// By ordinary machine, the positions on its partners.
     partners: Vec<Vec<usize>>,
@@ -84,13 +86,20 @@ impl Placement<'_> {
         }
     }
 
-    /// Gives each copy that is lacking to the emptiest partner.
+    /// Gives each copy that is lacking to the emptiest partner that has room.
     fn fill(&mut self, copies: usize) {
         for split in 0..self.splits.len() {
             while self.positions[split].len() < copies {
-                let emptiest =
-                    self.candidates(self.positions[split].first()).min_by_key(|&it| self.bytes[it]);
-                self.add(split, emptiest.expect("there is a machine for each copy"));
+                let other = self.positions[split].first();
+                let bytes = self.splits[split].bytes;
+                let takers =
+                    self.room.narrow(self.ring, other.copied(), self.candidates(other).collect(), bytes);
+                let emptiest = takers
+                    .into_iter()
+                    .min_by_key(|&it| self.bytes[it])
+                    .expect("there is a machine for each copy");
+                self.room.take(self.ring.nodes[emptiest], bytes);
+                self.add(split, emptiest);
             }
         }
     }
@@ -113,12 +122,14 @@ impl Placement<'_> {
                     }
                     let takers = self.candidates(self.positions[split].get(1 - copy)).filter(|&taker| {
                         (is_new[taker] || is_overfull[giver])
+                            && self.room.fits(self.ring.nodes[taker], bytes)
                             && self.bytes[taker] < share.min(self.bytes[giver] - bytes)
                     });
                     if let Some(taker) = takers.min_by_key(|&taker| self.bytes[taker]) {
                         self.positions[split][copy] = taker;
                         self.bytes[giver] -= bytes;
                         self.bytes[taker] += bytes;
+                        self.room.take(self.ring.nodes[taker], bytes);
                     }
                 }
             }

@@ -162,16 +162,10 @@ fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
     let mut counted = BTreeSet::new();
     let loaded = view.tables.snapshots.iter().filter(is_theirs).map(|snapshot| {
         let shared = snapshot.splits.iter().filter(|split| !counted.insert(split.object()));
-        bytes_kept_of(snapshot) - shared.map(|split| split.bytes).sum::<u64>()
+        snapshot.bytes_kept() - shared.map(|split| split.bytes).sum::<u64>()
     });
     let loading = view.loads.of_user(user).map(|load| load.source.bytes());
     loaded.chain(loading).fold(view.tables.jobs.quotas().result_bytes(user), u64::saturating_add)
-}
-
-/// A removed snapshot keeps its ids for as long as it has results. String ids may be nearly all that it stored.
-fn bytes_kept_of(snapshot: &SnapshotRecord) -> u64 {
-    let SnapshotRecord { shape, graph, removed, .. } = snapshot;
-    if *removed && !shape.text_ids { shape.vertices() * size_of::<i64>() as u64 } else { graph.bytes }
 }
 
 /// How many snapshots a user has loaded or is loading.

@@ -29,7 +29,7 @@ use self::unlisted::Unlisted;
 use crate::context::Context;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
-use crate::placement::{self, ByShard};
+use crate::placement::{self, ByShard, DiskRoom};
 use crate::tables::records::SnapshotRecord;
 
 /// How often a node lists its disk when nothing prompts it. That is what finds garbage.
@@ -51,6 +51,8 @@ pub struct Replication {
     shared: BTreeMap<Object, Shared>,
     /// Whether the ring has changed under those, and they have yet to be placed on it.
     must_place_splits: bool,
+    /// What the copies that have been placed on the present ring leave free, once there are any.
+    room: Option<DiskRoom>,
     /// Where the loads that have previews are storing them. Repair leaves those alone.
     previews: BTreeMap<RunId, Arc<ByShard>>,
     /// For each node that is up.
@@ -64,6 +66,8 @@ pub struct Replication {
 struct Sharding {
     /// One piece for each shard, which is what an output or a checkpoint has.
     single_pieces: Arc<[u32]>,
+    /// The size of an average shard, without the splits.
+    shard_bytes: u64,
     /// Where the shards belong on the present ring, once someone has asked.
     replicas: Option<Arc<ByShard>>,
     /// The shared objects that it needs.
@@ -244,7 +248,9 @@ impl Replication {
         record.splits.iter().for_each(|split| self.hold(split));
         let splits = record.splits.iter().map(StoredSplit::object).collect();
         let single_pieces = vec![1; shards.len()].into();
-        self.snapshots.insert(id, Sharding { single_pieces, replicas: None, splits });
+        let in_splits = record.splits.iter().map(|split| split.bytes).sum();
+        let shard_bytes = record.bytes_kept().saturating_sub(in_splits) / shards.len().max(1) as u64;
+        self.snapshots.insert(id, Sharding { single_pieces, shard_bytes, replicas: None, splits });
     }
 
     /// Notes where a load that is under way has stored its topology.
@@ -294,8 +300,11 @@ impl Replication {
             return known.clone();
         }
         let copies = members.copies().min(members.ring().machines());
-        let replicas = placement::replicas(&self.snapshot_holders(snapshot), members.ring(), copies);
+        let holders = self.snapshot_holders(snapshot);
+        let room = self.room.get_or_insert_with(|| members.roster().disk_room());
         let sharding = self.snapshots.get_mut(&snapshot).expect("the snapshot is listed");
+        let replicas =
+            placement::replicas_within(&holders, members.ring(), copies, sharding.shard_bytes, room);
         sharding.replicas.insert(Arc::new(replicas)).clone()
     }
 
@@ -303,6 +312,7 @@ impl Replication {
         self.snapshots.values_mut().for_each(|sharding| sharding.replicas = None);
         self.shared.values_mut().for_each(|shared| shared.replicas = None);
         self.must_place_splits = !self.shared.is_empty();
+        self.room = None;
         self.inventory.unsettle_all();
         self.unlisted.unsettle_all();
     }

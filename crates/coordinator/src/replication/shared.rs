@@ -69,7 +69,9 @@ impl Replication {
         }
         let splits =
             self.shared.iter().map(|(&it, shared)| Split { bytes: shared.bytes, holders: holders(it) });
-        let placed = placement::split_replicas(&Vec::from_iter(splits), ring, copies);
+        let splits = Vec::from_iter(splits);
+        let room = self.room.get_or_insert_with(|| members.roster().disk_room());
+        let placed = placement::split_replicas(&splits, ring, copies, room);
         self.shared.values_mut().zip(placed).for_each(|(shared, replicas)| shared.replicas = Some(replicas));
         self.must_place_splits = false;
         self.split_replicas(object, members)

@@ -155,3 +155,25 @@ fn a_machine_stores_again_once_its_spot_node_has_long_been_gone() {
     rig.finish();
     assert_eq!(rig.job(1).stored_on, ["m0", "m1"]);
 }
+
+#[test]
+fn a_lost_machines_copies_are_rebuilt_on_the_disks_that_have_room_for_them() {
+    for are_full in [false, true] {
+        let mut rig = Rig::new(8, None);
+        let (_, stored) = rig.catalogue.iter_mut().find(|(name, _)| name.starts_with("snapshot/")).unwrap();
+        let mut record: Value = serde_json::from_slice(stored).unwrap();
+        record["graph"]["bytes"] = json!(1 << 30);
+        *stored = serde_json::to_vec(&record).unwrap().into();
+        rig.hand_over();
+        for node in 0..8 {
+            let bytes = if are_full && node < 5 { 1 << 20 } else { 1 << 30 };
+            let free_space = Some(phantom_storage::FreeSpace { device: 0, bytes });
+            rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+        }
+        let before = rig.copies_on(0..5);
+        rig.kill(7);
+        rig.wait(30);
+        assert_eq!(rig.copies_on(0..5) == before, are_full);
+        assert_eq!(rig.cluster.status().under_replicated, 0);
+    }
+}

@@ -11,7 +11,7 @@ fn loaded(machines: usize) -> Vec<Split> {
 /// Moves the copies to where they belong among these nodes, and returns how many had to be fetched.
 fn settle(splits: &mut [Split], nodes: impl IntoIterator<Item = usize>) -> usize {
     let before = splits.iter().map(|split| split.holders.clone()).collect();
-    let after = split_replicas(splits, &ring(nodes, usize::MAX), 2);
+    let after = split_replicas(splits, &ring(nodes, usize::MAX), 2, &mut DiskRoom::default());
     assert!(after.iter().all(|nodes| nodes.len() == 2 && nodes[0] != nodes[1]));
     splits.iter_mut().zip(&after).for_each(|(split, nodes)| split.holders = nodes.clone());
     moved(&before, &after)

@@ -70,6 +70,12 @@ pub struct SplitsRecord {
 }
 
 impl SnapshotRecord {
+    /// A removed snapshot keeps its ids for as long as it has results. String ids may be nearly all that it stored.
+    pub fn bytes_kept(&self) -> u64 {
+        let Self { shape, graph, removed, .. } = self;
+        if *removed && !shape.text_ids { shape.vertices() * size_of::<i64>() as u64 } else { graph.bytes }
+    }
+
     pub fn id(&self) -> RunId {
         self.shape.id
     }
