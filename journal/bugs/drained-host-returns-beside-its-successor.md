@@ -6,7 +6,7 @@
 
 **Cause.** The record of a drain was deleted when its name was used again. With `--name` too, the drained folder could join while its successor was down.
 
-**Fix.** A new host takes its spare name if the first is that of a node which has left. A node that is given a drained one's name keeps that one's last stamp in its record, by which the old folder is known.
+**Fix.** A new host takes its spare name if the first is that of a node which has left. A node that is given a drained one's name keeps that one's last stamp in its record, by which the old folder is known. Its own first stamp is always a later one.
 
 **Test.** `a_drained_host_stays_out_when_a_new_one_has_the_same_name_by_default` and `a_drained_folder_stays_out_while_its_successor_of_the_same_name_is_down` in `crates/coordinator/src/cluster/tests/certainty.rs`.
 

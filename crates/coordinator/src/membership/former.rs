@@ -40,9 +40,13 @@ impl Roster {
     pub fn was_drained(&self, hello: &NodeHello) -> bool {
         self.record_of(&hello.process.id).is_some_and(|record| match record.left {
             Some((departure, _)) => departure == Departure::Drained && is_of_same_folder(record, hello),
-            // The successor's folder belongs to the cluster before it has a stamp.
-            None => hello.stamp.is_some() && is_of_same_folder(record, hello),
+            None => hello.cluster.is_some() && self.would_seem_drained(&hello.process.id, hello.stamp),
         })
+    }
+
+    /// Whether a node's folder would be taken for that of a drained predecessor, if it had this stamp.
+    pub fn would_seem_drained(&self, name: &str, stamp: Option<RunId>) -> bool {
+        stamp.is_some() && self.record_of(name).is_some_and(|record| stamp <= record.last_stamp)
     }
 
     /// A node that may have left with a copy of an object, which it could not read then.

@@ -72,18 +72,24 @@ fn a_drained_host_stays_out_when_a_new_one_has_the_same_name_by_default() {
 
 #[test]
 fn a_drained_folder_stays_out_while_its_successor_of_the_same_name_is_down() {
-    let mut rig = Rig::new(4, None);
-    rig.drain(3).unwrap();
-    rig.wait(5);
-    let drained = rig.hello(3);
-    rig.stamps[3] = None;
-    for _ in 0..2 {
-        rig.start(3);
-        assert!(rig.is_up(3));
-        rig.kill(3);
+    // A spot node gets no vote, so its joining need bring no new stamp.
+    for spots in [0..0, 3..4] {
+        let mut rig = Rig::new(4, None);
+        rig.spots = spots;
+        rig.hand_over();
+        rig.wait(5);
+        rig.drain(3).unwrap();
+        rig.wait(5);
+        let drained = rig.hello(3);
+        rig.stamps[3] = None;
+        for _ in 0..2 {
+            rig.start(3);
+            assert!(rig.is_up(3));
+            rig.kill(3);
+        }
+        rig.greet(3, drained);
+        assert!(!rig.is_up(3));
     }
-    rig.greet(3, drained);
-    assert!(!rig.is_up(3));
 }
 
 #[test]
