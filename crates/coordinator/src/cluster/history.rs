@@ -147,6 +147,10 @@ impl Cluster {
         let are_back = self.members.is_assembled();
         let has_room = !self.tables.room.is_exhausted;
         self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
+        let is_ambiguous = self.tables.root.latest_stamp().is_some_and(|it| roster.would_seem_drained(it));
+        if is_ambiguous && self.history.is_sound() {
+            self.history.stamp(&mut self.tables.root, &mut self.cx);
+        }
         let doubt = self.history.doubt();
         if doubt == self.members.doubt_about_catalogue() {
             return;

@@ -134,11 +134,6 @@ impl Cluster {
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();
         }
-        let first_stamp = self.tables.root.latest_stamp();
-        if self.history.is_sound() && self.members.roster().would_seem_drained(&hello.process.id, first_stamp)
-        {
-            self.history.stamp(&mut self.tables.root, &mut self.cx);
-        }
         self.admit_to_history(node, hello);
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());

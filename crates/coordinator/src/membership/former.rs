@@ -40,13 +40,14 @@ impl Roster {
     pub fn was_drained(&self, hello: &NodeHello) -> bool {
         self.record_of(&hello.process.id).is_some_and(|record| match record.left {
             Some((departure, _)) => departure == Departure::Drained && is_of_same_folder(record, hello),
-            None => hello.cluster.is_some() && self.would_seem_drained(&hello.process.id, hello.stamp),
+            // The successor's folder belongs to the cluster before it has a stamp.
+            None => hello.stamp.is_some() && is_of_same_folder(record, hello),
         })
     }
 
-    /// Whether a node's folder would be taken for that of a drained predecessor, if it had this stamp.
-    pub fn would_seem_drained(&self, name: &str, stamp: Option<RunId>) -> bool {
-        stamp.is_some() && self.record_of(name).is_some_and(|record| stamp <= record.last_stamp)
+    /// Whether a node that is up would be taken for its drained predecessor, if this were its latest stamp.
+    pub fn would_seem_drained(&self, stamp: RunId) -> bool {
+        self.iter().any(|(_, node)| node.session.is_some() && node.record.last_stamp == Some(stamp))
     }
 
     /// A node that may have left with a copy of an object, which it could not read then.
