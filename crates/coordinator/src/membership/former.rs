@@ -45,6 +45,11 @@ impl Roster {
         })
     }
 
+    /// Whether a node that is up would be taken for its drained predecessor, if this were its latest stamp.
+    pub fn would_seem_drained(&self, stamp: RunId) -> bool {
+        self.iter().any(|(_, node)| node.session.is_some() && node.record.last_stamp == Some(stamp))
+    }
+
     /// A node that may have left with a copy of an object, which it could not read then.
     pub(super) fn withheld_by(&self, object: Object) -> Option<&str> {
         let may_have_it = |record: &&NodeRecord| {
