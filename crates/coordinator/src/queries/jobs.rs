@@ -103,7 +103,12 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
             load.serves(batch)
                 && (is_still_awaited || view.tables.jobs.of_batch(batch).all(|job| job.snapshot == load.id))
         }
-        None => snapshot.is_none(),
+        None => {
+            // A lost snapshot has the name while it is loaded again.
+            let mut earlier = super::interrupted::named(view, &submitted.graph, None);
+            snapshot.is_none()
+                || (is_still_awaited && earlier.any(|load| batch.input.as_ref() == Some(&load.input)))
+        }
     };
     let is_same = |job: &JobRecord| {
         let is_on_it = match job.awaits_load {

@@ -59,3 +59,17 @@ fn a_rerun_that_was_pending_in_a_backup_deletes_no_output_that_a_newer_one_lists
     rig.wait(30);
     read_with_a_column(&rig).unwrap();
 }
+
+#[test]
+fn a_batch_that_awaits_a_reload_can_be_repeated_to_the_next_leader_before_that_load_is() {
+    let mut rig = Rig::new(6, None);
+    rig.switch_partners_off();
+    rig.loads_hang = true;
+    rig.ask_for_load(&load_request("second", "g", 1000, None)).unwrap();
+    let submission = rig.submission(vec![lone(0, "a")]);
+    rig.act(|cluster| cluster.submit(submission.clone())).unwrap();
+    assert!(rig.cluster.tables.jobs[JobId(1)].awaits_load);
+    rig.hand_over();
+    rig.act(|cluster| cluster.submit(submission)).unwrap();
+    assert_eq!(rig.cluster.job_statuses().len(), 1);
+}
