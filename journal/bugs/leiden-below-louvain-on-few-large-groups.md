@@ -9,7 +9,7 @@
 **Cause.** The first level's moves spread one community over several groups. Refinement then made parts that mix them, so no later move parted them. Such a graph was searched once.
 
 **Fix.** A graph is searched up to eight times if its communities are few. Most of the later searches begin at a higher resolution, which falls to the job's over up to three iterations.
-`verify` is unchanged. It now rejects jobs on one of those 200 graphs, which are 0.011 below.
+`verify` is unchanged. It now rejects jobs on one of those 200 graphs, which are 0.011 below, and on none of 60 further ones.
 
 Searching only the coarsest levels again, 16 times, helped on none of the 20. One search that begins at a higher resolution left two of them.
 No number of searches makes the bound certain, since the reference's one search may be luckier than all.
