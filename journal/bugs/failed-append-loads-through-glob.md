@@ -17,3 +17,7 @@ A failed job leaves no sign at all if it came within 10 s of the marker, if a la
 **Test.** `python/tests/test_unfinished.py`, and `a_late_job_is_doubted_unless_its_partition_was_moved_into_place_whole` in `crates/tables/tests/tables/damage.rs`.
 
 **Cost.** A table in S3 that is overwritten dynamically and has an old `_SUCCESS` needs the flag, or that file removed once. So may a copy that took over 10 s. In S3 a load makes one more request for each job that wrote its table.
+
+**Attempt to break it.** It found two faults, both mended. A copy or a `chmod` made a failed append to an existing partition pass for a move; a folder that has earlier parts is now
+never excused so. And a partition that was written by its own path was refused; its own `_SUCCESS` now counts. The test is
+`a_late_job_beside_an_early_one_is_excused_by_its_own_marker_and_not_by_a_move`.

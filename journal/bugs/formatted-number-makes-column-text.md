@@ -13,3 +13,5 @@
 **Test.** `a_formatted_number_does_not_make_text_of_the_others_in_silence` in `crates/tables/tests/tables/numbers.rs`.
 
 **Cost.** Such a column needs `--type COLUMN=text`, even if no job reads it.
+
+**Attempt to break it.** Versions such as `17.1.2` and addresses were taken for numbers, and refused. Inner groups must now have three digits.

@@ -1,5 +1,7 @@
 """A batch as one feature table, against the same join made by DuckDB from the downloaded results."""
 
+import contextlib
+
 import duckdb
 import pandas as pd
 import pyarrow.parquet as pq
@@ -81,3 +83,13 @@ def test_results_on_two_loads_of_one_input_are_joined_by_vertex(cluster, name, t
     joined = pq.read_table(tmp_path / "joined").sort_by("id")
     assert joined["scc_component"].equals(parts.to_arrow().sort_by("id")["component"])
     assert joined["kcore_core"].equals(cores.to_arrow().sort_by("id")["core"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting-export-fills-emptied-folder")
+def test_an_earlier_export_leaves_a_folder_that_a_later_failure_has_emptied(cluster, name, tmp_path):
+    graph = cluster.load(name, {"src": [1], "dst": [2]})
+    earlier, later = (graph.submit([{"name": "a", "algorithm": "bfs", "sources": [it]}]) for it in [1, 77])
+    for batch in [later, earlier]:
+        with contextlib.suppress(phantom.PhantomError):
+            batch.export(tmp_path)
+    assert not (tmp_path / "a/_SUCCESS").exists()

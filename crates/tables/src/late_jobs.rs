@@ -3,7 +3,7 @@
 //! A job that succeeds renews its table's `_SUCCESS`, so one that wrote after that is in doubt. A dynamic overwrite does not
 //! renew it either. But that moves each partition into place whole, which on a disk shows in the folder's times.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -38,10 +38,23 @@ fn refuse_in(root: &Path, jobs: &[Vec<&File>]) -> Result<(), Error> {
     let calls = phantom_store::of(&root.to_string_lossy()).calls_at_once();
     let times = at_once(calls, jobs, |parts| modified(parts[0].path.as_ref()))?;
     let is_early = |time: Option<SystemTime>| time.is_some_and(|time| time <= success);
-    let is_late =
-        |time: Option<SystemTime>| time.and_then(|it| it.duration_since(success).ok()) > Some(COPYING);
-    let mut late = jobs.iter().zip(&times).filter(|&(_, &time)| is_late(time)).flat_map(|(parts, _)| parts);
-    let Some(file) = late.find(|part| !was_moved_with_its_partition(part)) else { return Ok(()) };
+    let mut shared = BTreeSet::new();
+    let mut late = Vec::new();
+    for (parts, &time) in jobs.iter().zip(&times) {
+        match time {
+            Some(time) if is_late(time, success) => late.push((parts, time)),
+            _ if is_early(time) => shared.extend(parts.iter().map(|part| Path::new(&part.path).parent())),
+            _ => {}
+        }
+    }
+    let doubted = at_once(calls, &late, |&(parts, time)| {
+        let came_whole = |part: &File| {
+            !shared.contains(&Path::new(&part.path).parent()) && was_moved_with_its_partition(part)
+        };
+        let Some(&part) = parts.iter().find(|part| !came_whole(part)) else { return Ok(None) };
+        has_marker_in_partition(part, time).map(|is_marked| (!is_marked).then_some(part))
+    })?;
+    let Some(file) = doubted.into_iter().flatten().next() else { return Ok(()) };
     if !times.iter().copied().any(is_early) && !is_early(first_part_written(root.to_owned())?) {
         return Ok(());
     }
@@ -57,6 +70,21 @@ fn refuse_in(root: &Path, jobs: &[Vec<&File>]) -> Result<(), Error> {
 fn job_of(file: &File) -> Option<&str> {
     let (_task, rest) = file.path.rsplit('/').next()?.strip_prefix(PART)?.split_once('-')?;
     rest.get(..36).filter(|id| starts_with_uuid(id))
+}
+
+/// A job that is given a partition's own path leaves its marker there, after a `part` was `written`.
+fn has_marker_in_partition(part: &File, written: SystemTime) -> Result<bool, Error> {
+    for folder in Path::new(&part.path).ancestors().skip(1).take_while(|it| is_partition(it)) {
+        if modified(&folder.join(SUCCESS))?.is_some_and(|success| !is_late(written, success)) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Whether a `time` is more than [`COPYING`] after that of a marker.
+fn is_late(time: SystemTime, success: SystemTime) -> bool {
+    time.duration_since(success).is_ok_and(|lag| lag > COPYING)
 }
 
 /// A move changes a folder's inode, and neither its time of modification nor the files in it.

@@ -123,8 +123,12 @@ pub fn is_number(text: &[u8]) -> bool {
 pub fn is_formatted_number(text: &[u8]) -> bool {
     let Ok(text) = str::from_utf8(text) else { return false };
     let digits = text.trim_matches(|mark| "-−–+()$€£¥% \u{a0}".contains(mark));
+    let groups = || digits.split(|mark| ".,'’．\u{a0}\u{202f}".contains(mark));
+    // Those between the first and the last are thousands, as a version's or an address's are not.
+    let inner = || groups().skip(1).take(groups().count().saturating_sub(2));
     digits.ends_with(char::is_numeric)
-        && digits.chars().all(|it| it.is_numeric() || ".,'’．\u{a0}\u{202f}".contains(it))
+        && groups().all(|group| group.chars().all(char::is_numeric))
+        && inner().all(|group| group.chars().count() == 3)
 }
 
 /// Whether `text` could stand in a column of numbers.

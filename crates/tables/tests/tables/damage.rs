@@ -81,3 +81,18 @@ fn a_matrix_that_is_too_long_for_a_survey_must_be_whole_too() {
         }
     }
 }
+
+#[test]
+fn a_late_job_beside_an_early_one_is_excused_by_its_own_marker_and_not_by_a_move() {
+    let [first, second] =
+        [1, 2].map(|job| format!("staged/part-00000-{job}0000000-0000-4000-8000-000000000000.csv"));
+    let files = Files::new(&[(&first, b"1,2"), (&second, b"2,3"), ("e/_SUCCESS", b"")]);
+    for old in [&first, "e/_SUCCESS"] {
+        fs::File::open(files.path(old)).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    }
+    std::thread::sleep(Duration::from_millis(100));
+    fs::rename(files.path("staged"), files.path("e/day=1")).unwrap();
+    assert_refused(&files.input(), "may have failed halfway");
+    fs::copy(files.path("e/_SUCCESS"), files.path("e/day=1/_SUCCESS")).unwrap();
+    assert_eq!(rows(&files.input()).unwrap(), ["1 2", "2 3"]);
+}

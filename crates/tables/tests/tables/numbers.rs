@@ -70,5 +70,7 @@ fn a_formatted_number_does_not_make_text_of_the_others_in_silence() {
         let files = vertices(&format!("id\tx\n1\t{number}\n2\t7"));
         assert_settled(files.input(), "--type=x=text", &[&format!("1 '{number}'"), "2 '7'"]);
     }
-    assert_eq!(rows(&vertices("id,x\n1,3-4\n2,7").input()).unwrap(), ["1 '3-4'", "2 '7'"]);
+    for word in ["3-4", "17.1.2", "10.0.0.1"] {
+        assert_eq!(rows(&vertices(&format!("id,x\n1,{word}\n2,7")).input()).unwrap()[1], "2 '7'");
+    }
 }
