@@ -1,15 +1,11 @@
-# A Delta `char(n)` was not padded
+# A Delta `char(n)` is not padded
 
-**State:** mended.
+**State:** open. **Found by** an independent test of the connectors.
 
-**Found by** an independent test of the connectors.
+**How it shows.** A value that is stored as `ab` does not equal one that is stored with its spaces. Spark pads both, and the literals that they are compared with.
 
-**How it showed.** A value that was stored as `ab` did not equal one that was stored with its spaces. Spark reads both padded.
+**Cause.** The width is only in the field's metadata, which is not read.
 
-**Cause.** The width is only in the field's metadata, which was not read.
+**The fix to try.** Padding only the values was tried and undone, since `kind = 'ACH'` then missed rows that it had found. Keep the width in the snapshot's field, and pad literals too.
 
-**Fix.** Values and partitions are padded as they are read.
-
-**Test.** `test_a_char_is_padded` in `python/tests/test_lake_types.py`.
-
-**Cost.** Such a column is decoded by the load, and not on its first use.
+**Test.** `test_a_char_is_padded` in `python/tests/test_lake_types.py` is expected to fail.

@@ -68,6 +68,7 @@ def test_a_time_in_the_zone_of_sparks_session_is_not_taken_for_utc(
     assert [time.hour for time in values(cluster, tmp_path, "p", types={"p": "timestamp"})] == [22, 3]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="delta-char-not-padded")
 def test_a_char_is_padded(cluster: phantom.Cluster, tmp_path: Path) -> None:
     chars = {"type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(4)"}}
     delta_table(tmp_path, {"name": "c", **chars}, {"name": "p", **chars})

@@ -154,11 +154,6 @@ impl LoggedTable {
         self.table
             .place_positions(|path, is_wanted| positions::paths(self.storage.find(path)?, is_wanted))?;
         let naming = Naming::of(&self.table);
-        let widths =
-            BTreeMap::from_iter(self.table.columns.iter().filter_map(|column| match column.declared {
-                Type::Char(width) => Some((column.name.clone(), width)),
-                _ => None,
-            }));
         let mut lists = BTreeSet::<Arc<Vec<String>>>::new();
         let survey_if_light = |listed: &DataFile| {
             let weight = Weight::light();
@@ -172,7 +167,7 @@ impl LoggedTable {
                 let uuids = naming.bare_uuids(&footer.survey, &names);
                 lists.insert(names.clone());
                 let names = lists.get(&names).cloned().unwrap_or(names);
-                let entry = Entry::new(names, uuids, widths.clone(), listed, &self.storage)?;
+                let entry = Entry::new(names, uuids, listed, &self.storage)?;
                 surveys.push(Survey {
                     format: Format::Logged(entry.into()),
                     columns: Vec::new(),
@@ -200,7 +195,6 @@ fn evidence(declared: Type) -> Evidence {
         Type::Plain(kind) => Evidence::Declared(kind),
         Type::Float32 => Evidence::Float32,
         Type::Decimal(precision) => Evidence::Decimal(precision),
-        Type::Char(_) => Evidence::Declared(Kind::Text),
         Type::Uuid => Evidence::Uuid,
         Type::Unsupported => Evidence::Unsupported,
     }
