@@ -179,7 +179,7 @@ pub fn reload_for_owner(
     Definition::of_snapshot(lost)
         .check_is_same(&asked)
         .ok()
-        .filter(|()| has_begun || view.is_lost(lost.id()))?;
+        .filter(|()| has_begun || view.presence_of(lost.id()) != Presence::Here)?;
     let mut request = request.clone();
     request.load.user = Some(owner.into());
     Some(request)

@@ -352,3 +352,13 @@ fn give_up_counts_the_former_result_of_a_job_that_is_being_rerun() {
     rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
     assert_eq!(crate::queries::losses::losses(rig.cluster.view(), &[]).unwrap().results, 2);
 }
+
+#[test]
+fn a_new_leader_takes_the_operators_reload_for_the_users_before_her_snapshot_counts_as_lost() {
+    let mut rig = Rig::new(6, None);
+    rig.begin(&load_request("hers", "h", 1000, Some("ann"))).unwrap();
+    rig.change_leader();
+    let request = load_request("again", "h", 1000, None);
+    rig.ask_for_load(&request).unwrap();
+    assert!(rig.cluster.loads.named("h").unwrap().is_for_owner);
+}
