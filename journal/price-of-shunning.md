@@ -73,3 +73,5 @@ when it had cost 66 s. The log also shows what the rule does not cover.
 | 1352 | Two slow nodes were shunned at no price, just after another machine was stopped | Work that is stalled for a silent node, and may yet go on, was not counted as at stake |
 
 Bearing a cut for as long as its layouts take to build would need exchanges that outlast a silence. That was not built. A longer `--failure-timeout` should do the same, and was not tried.
+
+The price now also counts [what passes are storing on a node](bugs/wandering-slowness-restarts-storing.md).

@@ -23,4 +23,18 @@ The first case, with 6e7 edges, ended in 1.6, 1.7 and 1.9. It also ended in the 
 
 **Not built.** Waiting for the machine to come back spends the very time that is short, and delays every real loss. Keeping packed shards would shorten the second stretch, but needs shards that stay with their nodes when the ring changes.
 
+**A further attempt.** With 1e7 edges and a restart every 0.9 s, a seventh of the usual time, an attempt has 0.65 s to work. After all that is saved it needs 2.3: 0.4 to read the lost splits, 0.2 to register and rank, 0.4 to probe,
+0.6 to shuffle, 0.4 to pack and 0.2 to store. So even saving after every phase would barely do, and every phase would need a second copy of each node's state.
+
+A smaller group is struck less often, so a trial build gave a load, from its sixth loss on, only the machines that had restarted last, and skipped the probe. Six nodes shared four busy cores, and a run was stopped at eight times the usual time.
+
+| machines | restarted in turn | at random |
+|---|---|---|
+| all | never | |
+| three | never | |
+| two | 4.4, 5.4 | never, 5.4 |
+
+It was not kept. It gains where nodes share their cores, and on machines of their own a third of them need three times as long, which undoes most of the gain. It also puts a whole snapshot in two machines' memory and on their disks, so it cannot serve
+a load that is long enough to meet so many faults.
+
 **Test.** `a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its_search`. For what is left, `tests/sandboxed/test_faults_outpace_a_load.py` is expected to fail.
