@@ -38,3 +38,4 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - [A job that gets nodes killed](bugs/oom-after-sigkill-blames-job.md) under a limit that they cannot see is never failed. Admission counts neither the tables of packs nor the ids that a job looks up, so such work may be stopped at the limit. Searches and filters on ids of 600 bytes were not, in half of the estimated memory.
 - A load's peak rose by a fifth for [an unknown reason](estimate.md), and a node grew by 8 MiB [over 365 nights](soak.md).
 - A batch [lost a minute](the-tenth.md) in which one machine worked, and an export [once took five minutes](audit-young-loads.md).
+- On very narrow links the scheduler forms groups that [flood them](narrow-night.md#what-is-left), and no night has been seen to end at 2 Mbit/s or less. The dashboard gives up a lookup or a download after 120 s, however well it goes.

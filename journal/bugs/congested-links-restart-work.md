@@ -1,6 +1,6 @@
 # Congested links restarted a load again and again
 
-**State:** mended. **Found by** [the narrow night](../narrow-night.md).
+**State:** mended for loads; [something is left](../narrow-night.md#what-is-left). **Found by** [the narrow night](../narrow-night.md).
 
 **How it showed.** On 48 nodes with TLS and links of 1 Mbit/s, a load started 60 times in eight minutes. Peers "were silent" or reset their connections, though none had failed (B4, P39).
 
