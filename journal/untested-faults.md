@@ -12,21 +12,18 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Copies
 
 - [Disks that are mounted over two stopped nodes](bugs/unannounced-mount-hides-data.md) hide their data.
-- One `--machine` name in two racks counts as one rack, with `under_replicated` 0.
-- With one link cut to a rack's only machine, jobs were once confirmed in one rack, with `under_replicated` 0.
-- `give-up` names no loss for data that is kept only for a newer backup.
-- A snapshot's origins are given up while their holders are only away, so the next `--like` reads every file.
 - Copies are placed without regard to a disk's size, so disks that are over about 85% full can fill after a loss.
-- The Helm chart calls a blank node ready before its copies are rebuilt.
 
 ## Access and quotas
 
+- A request whose body is still arriving at `token revoke` is carried out, and a blob that is being sent is sent to its end.
+- A grantee's repeat of the operator's `load` through a link is refused as from other files.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
-- Scratch files of reshaped columns count in no quota, and may take half of a disk's room. The default quota counts room that only one rack has.
+- Scratch files of reshaped columns count in no quota, and may take half of a disk's free room. The default quota counts room that only one rack has.
 
 ## Results
 
-- Where S3 cannot abort an upload, or a download is over 5 GB, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
+- Where S3 cannot abort an upload, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - The bound of `leiden` is likely and not certain.
 - A weighted `pagerank` fails if one pair's weight reaches the largest float, even outside its `where`. `--path-to` of timed `cycles` fails for a time outside the years 0 to 9999.
 - A layout that does not fit is refused with its own figure, and a job may then ask for more.
