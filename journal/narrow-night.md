@@ -8,8 +8,8 @@ Each figure is one run on four cores of an overloaded host. 2c3c7b0a is a releas
 | links | 2c3c7b0a | 6d508b1b | with the mends below |
 |---|---|---|---|
 | 4 Mbit/s | The load started 112 times. The night ended after 2,380 s, verified | | 5 starts. It ended after 376 s, verified |
-| 2 Mbit/s | Loaded after about 240 s. Stopped after ten minutes, with nearly all jobs open | | The same |
-| 1 Mbit/s | 73 starts, and not loaded when it was stopped after 604 s | 60 starts, and not loaded after about 470 s | 4 starts, and loaded after about 500 s. Stopped after 20 minutes, with no job done |
+| 2 Mbit/s | Loaded after about 240 s. Stopped after 1,000 s, with 72 jobs done | | Loaded as soon. Stopped then too, with 175 done |
+| 1 Mbit/s | 73 starts, and not loaded when it was stopped after 604 s | 60 starts, and not loaded after about 470 s | 4 starts, and loaded after about 500 s. Stopped after 1,541 s, with one job done |
 
 So no setting has yet been run to its end at which 2c3c7b0a fails and the present build passes.
 

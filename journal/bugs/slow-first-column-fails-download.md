@@ -13,4 +13,6 @@ They now stay while anybody waits for one.
 
 **Test.** `tests/sandboxed/test_slow_first_column_fails_download.py`, which failed before, and `a_full_disk_keeps_a_shelf_for_as_long_as_somebody_waits_for_its_column`.
 
+The first case now ends, after 1,387 s and 698 MiB between the nodes.
+
 **Cost.** Beside a full disk those columns stay up to 5 s longer.
