@@ -18,15 +18,17 @@ The ranges overlap only because the first run was slow. The later build's runs w
 
 ## Attempts to break the fixes
 
-Each was an independent test on real processes. The fixes to what they found have had no such attempt.
+Each was an independent test on real processes. The last table says which of the fixes to their finds have been tried in turn.
 
 | fixes to | what held | finds | not tried |
 |---|---|---|---|
 | copies | 679 jobs under 16 kinds of fault, 30 outages, 21 drains and 17 give-ups | Four, of which three were new: a dead disk's copies counted, a restore turned rejoined nodes away, a drained node returned under another name, and a stopped spot node stalled a cluster | |
-| the catalogue | Over 400 random wipes, old copies, restores and power cuts, apart from one of the finds. Nine losses of the coordinator's disk under load | Seven, of which three are open: a replaced coordinator that still answers, a rotten tail, and a copy of a renamed folder | Replacing a member of etcd, `accept-loss`, wrong clocks, large catalogues, and four voters |
-| input | Load roots against 22 kinds of path and 182 races. Deletes by three writers, and edits that keep size and time | Eight, of which five were new. A failed append to new partitions is open | S3, faults during a load, and equality deletes |
+| the catalogue | Over 400 random wipes, old copies, restores and power cuts, apart from one of the finds. Nine losses of the coordinator's disk under load | Seven, among them a replaced coordinator that still answers, a rotten tail, and a copy of a renamed folder | Replacing a member of etcd, `accept-loss`, wrong clocks, large catalogues, and four voters |
+| input | Load roots against 22 kinds of path and 182 races. Deletes by three writers, and edits that keep size and time | Eight, of which five were new. One was a failed append to new partitions | S3, faults during a load, and equality deletes |
 | results | 30 rounds of rival commands with kills and pauses, on a disk and on SeaweedFS. Seven types of decimal | Five: an overtaken batch filled an empty folder, three kinds of value were still changed, and versions do not mix | Calls that S3 delays |
-| requests | A former result through restarts, cancellation and revocation. Eleven spellings of `--except`. 10,000 queued jobs with wide `uses` | Six, of which two were new. One lost a snapshot, and four milder ones are open | Upgrades from 4da87425, and random faults |
+| requests | A former result through restarts, cancellation and revocation. Eleven spellings of `--except`. 10,000 queued jobs with wide `uses` | Six, of which two were new. One lost a snapshot | Upgrades from 4da87425, and random faults |
+| links, recorded loads, reloads and memory | Four kinds of revocation, 61 honest downloads and exports under faults, and five estimates | Five, of which four were new: a repeated load took changed input, a large job failed small ones, one large batch voided later nights, and a reload could not be repeated | Pinned versions of tables, and loads on the large nodes alone |
+| rarer input, S3's deadlines and rival coordinators | Loads, downloads and exports through cut replies. Blank, old, moved and paused coordinators | Five, of which four were new: a copied failed append loaded, two kinds of sound input were refused, and padded `char(n)` missed filters, so that fix was undone. A waiting export is open | Sides of a cut, readiness, restores, rotten tails, slow links, and Iceberg |
 
 ## Every bug
 
@@ -37,136 +39,201 @@ Each was an independent test on real processes. The fixes to what they found hav
 | [added-standbys-get-no-nodes](bugs/added-standbys-get-no-nodes.md) | an independent test of the operator's tools | mended | no |
 | [adopted-file-overrides-partition](bugs/adopted-file-overrides-partition.md) | an independent test of the connectors | mended | with its group |
 | [aggregate-rounds-ids](bugs/aggregate-rounds-ids.md) | an independent test of an analyst's work | mended | with its group |
+| [audit-fails-as-it-starts](bugs/audit-fails-as-it-starts.md) | CI | open |  |
 | [batch-download-keeps-stale-table](bugs/batch-download-keeps-stale-table.md) | an independent test of an analyst's work | mended | with its group |
+| [big-job-fails-small-ones](bugs/big-job-fails-small-ones.md) | an independent attempt to break the fix for small machines, which had caused it | mended | no |
 | [blank-catalogue-lists-nothing](bugs/blank-catalogue-lists-nothing.md) | a review of the known limits, and shown by an independent test | mended | with its group |
 | [blank-catalogue-overwrites-rescued-one](bugs/blank-catalogue-overwrites-rescued-one.md) | an independent test of the operator's tools | mended | with its group |
 | [blank-node-blocks-restore](bugs/blank-node-blocks-restore.md) | an independent test of earlier leads | mended | with its group |
-| [brief-double-outage-costs-checkpoint](bugs/brief-double-outage-costs-checkpoint.md) | an independent test of the known bugs | mended | no |
-| [brief-full-disk-leaves-one-tail](bugs/brief-full-disk-leaves-one-tail.md) | an independent attempt to break the keeping of the embedded catalogue | mended | no |
+| [blank-node-is-ready-too-soon](bugs/blank-node-is-ready-too-soon.md) | reading the code | mended | no |
+| [brief-double-outage-costs-checkpoint](bugs/brief-double-outage-costs-checkpoint.md) | an independent test of the known bugs | mended | yes |
+| [brief-full-disk-leaves-one-tail](bugs/brief-full-disk-leaves-one-tail.md) | an independent attempt to break the keeping of the embedded catalogue | mended | yes |
 | [brief-outage-lets-load-replace-snapshot](bugs/brief-outage-lets-load-replace-snapshot.md) | an independent test of loads during outages | mended | with its group |
-| [busy-pair-passes-memory-limit](bugs/busy-pair-passes-memory-limit.md) | an independent test of memory and progress | open |  |
+| [busy-pair-passes-memory-limit](bugs/busy-pair-passes-memory-limit.md) | an independent test of memory and progress | mended | yes |
 | [client-crashes-at-exit](bugs/client-crashes-at-exit.md) | the audit | mended, without a test | no |
-| [completion-on-a-grown-ring-crashes-leader](bugs/completion-on-a-grown-ring-crashes-leader.md) | the simulation's `--operator` scenario, on its first run | mended | no |
+| [comma-in-column-name](bugs/comma-in-column-name.md) | an independent test of the clients | mended | no |
+| [completion-on-a-grown-ring-crashes-leader](bugs/completion-on-a-grown-ring-crashes-leader.md) | the simulation's `--operator` scenario, on its first run | mended | yes |
+| [congested-links-restart-work](bugs/congested-links-restart-work.md) | the narrow night | mended for loads | no |
+| [copied-folder-gives-two-leaders](bugs/copied-folder-gives-two-leaders.md) | an independent test of the core | mended | no |
 | [copied-up-folder-shares-catalogue](bugs/copied-up-folder-shares-catalogue.md) | a review of the known limits, and shown by an independent test | mended | with its group |
-| [copy-of-moved-folder-acts-on-original](bugs/copy-of-moved-folder-acts-on-original.md) | an independent attempt to break the fixes for the catalogue | open |  |
+| [copies-ignore-room](bugs/copies-ignore-room.md) | reading the code | mended | no |
+| [copy-of-moved-folder-acts-on-original](bugs/copy-of-moved-folder-acts-on-original.md) | an independent attempt to break the fixes for the catalogue | mended | yes |
 | [cut-from-spot-machines-stops-cluster](bugs/cut-from-spot-machines-stops-cluster.md) | an independent test of copies, racks and drains | mended | with its group |
-| [cut-link-deletes-racks-copies](bugs/cut-link-deletes-racks-copies.md) | an independent check of clients' records | mended | no |
-| [cut-off-node-cannot-be-drained](bugs/cut-off-node-cannot-be-drained.md) | an independent test of the operator's tools | mended | no |
+| [cut-link-deletes-racks-copies](bugs/cut-link-deletes-racks-copies.md) | an independent check of clients' records | mended | yes |
+| [cut-off-node-cannot-be-drained](bugs/cut-off-node-cannot-be-drained.md) | an independent test of the operator's tools | mended | yes |
+| [cut-off-rack-hides-short-copies](bugs/cut-off-rack-hides-short-copies.md) | an independent test of the operator's tools | mended | no |
 | [damaged-input-loads-silently](bugs/damaged-input-loads-silently.md) | an independent check of the known issues | mended, apart from a failed append in S3, or only to new partitions | with its group |
-| [dashboard-draws-the-wrong-ring](bugs/dashboard-draws-the-wrong-ring.md) | an independent test of the dashboard in a browser | mended | no |
-| [dataframe-times-are-cut](bugs/dataframe-times-are-cut.md) | an attempt to break the fixes | mended | no |
-| [dead-disk-still-counts-as-copy](bugs/dead-disk-still-counts-as-copy.md) | an independent attempt to break the fixes for copies | mended before any release had it | no |
+| [dashboard-draws-the-wrong-ring](bugs/dashboard-draws-the-wrong-ring.md) | an independent test of the dashboard in a browser | mended | yes |
+| [dataframe-times-are-cut](bugs/dataframe-times-are-cut.md) | an attempt to break the fixes | mended | yes |
+| [dead-disk-still-counts-as-copy](bugs/dead-disk-still-counts-as-copy.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |
+| [deletes-known-by-size-and-time](bugs/deletes-known-by-size-and-time.md) | the work on proofs of input | mended | no |
 | [delta-capitals-become-null](bugs/delta-capitals-become-null.md) | an independent test of the connectors | mended | with its group |
+| [delta-char-not-padded](bugs/delta-char-not-padded.md) | an independent test of the connectors | open |  |
+| [delta-local-time-read-as-utc](bugs/delta-local-time-read-as-utc.md) | an independent test of the connectors | mended | yes |
+| [diverged-etcd-never-whole](bugs/diverged-etcd-never-whole.md) | a run of the checks of the promises, and shown in the simulation | mended | no |
 | [done-result-lost-with-one-machine](bugs/done-result-lost-with-one-machine.md) | an independent test of copies, racks and drains | mended | with its group |
 | [dots-after-link-read-other-table](bugs/dots-after-link-read-other-table.md) | an independent test of the connectors | mended | with its group |
 | [download-deletes-lookalike-draft](bugs/download-deletes-lookalike-draft.md) | an independent test of an analyst's work | mended | with its group |
-| [drain-forgets-data-kept-for-newer-backup](bugs/drain-forgets-data-kept-for-newer-backup.md) | an independent test of the operator's tools | mended | no |
-| [drain-releases-last-unread-copy](bugs/drain-releases-last-unread-copy.md) | an independent test of the operator's tools | mended | no |
+| [drain-forgets-data-kept-for-newer-backup](bugs/drain-forgets-data-kept-for-newer-backup.md) | an independent test of the operator's tools | mended | yes |
+| [drain-forgets-that-partner-was-blank](bugs/drain-forgets-that-partner-was-blank.md) | an independent test of the operator's tools | mended | no |
+| [drain-releases-last-unread-copy](bugs/drain-releases-last-unread-copy.md) | an independent test of the operator's tools | mended | yes |
 | [drain-succeeds-after-give-up](bugs/drain-succeeds-after-give-up.md) | an independent test of copies, racks and drains | mended | with its group |
-| [drained-node-returns-under-mates-name](bugs/drained-node-returns-under-mates-name.md) | an independent attempt to break the fixes for copies | mended | no |
-| [drained-while-silent-comes-back](bugs/drained-while-silent-comes-back.md) | an independent test of the operator's tools | mended | no |
+| [drained-host-returns-beside-its-successor](bugs/drained-host-returns-beside-its-successor.md) | an independent test of the operator's tools | mended | no |
+| [drained-node-returns-under-mates-name](bugs/drained-node-returns-under-mates-name.md) | an independent attempt to break the fixes for copies | mended | yes |
+| [drained-while-silent-comes-back](bugs/drained-while-silent-comes-back.md) | an independent test of the operator's tools | mended | yes |
 | [draining-most-voters-stops-cluster](bugs/draining-most-voters-stops-cluster.md) | an independent test of the operator's tools | mended | with its group |
 | [early-job-done-in-one-rack](bugs/early-job-done-in-one-rack.md) | an independent test that followed earlier testers' leads | mended | with its group |
 | [early-load-does-not-fit](bugs/early-load-does-not-fit.md) | an independent test of the known bugs | mended | no |
-| [edges-never-answers-across-cut](bugs/edges-never-answers-across-cut.md) | an independent check of clients' records | open |  |
+| [edges-answer-from-squatted-name](bugs/edges-answer-from-squatted-name.md) | an independent test of access | mended | no |
+| [edges-never-answers-across-cut](bugs/edges-never-answers-across-cut.md) | an independent check of clients' records | mended | no |
 | [embedded-catalogue-single-copy](bugs/embedded-catalogue-single-copy.md) | a review of the known limits, and shown by an independent test | mended | with its group |
 | [embedded-old-copy-forgets-writes](bugs/embedded-old-copy-forgets-writes.md) | a review of the known limits, and shown by an independent test | mended | with its group |
+| [empty-etcd-leaves-no-leader](bugs/empty-etcd-leaves-no-leader.md) | an independent test of the core | mended | no |
+| [empty-pagerank-never-converges](bugs/empty-pagerank-never-converges.md) | an independent test of the algorithms | mended | no |
 | [empty-part-widens-float32](bugs/empty-part-widens-float32.md) | an independent attempt to break the fixes to input | mended | no |
+| [ended-upload-fails-successor](bugs/ended-upload-fails-successor.md) | a test that failed once on a busy host | mended | no |
 | [escaped-row-taken-for-comment](bugs/escaped-row-taken-for-comment.md) | an independent test of the clients and connectors | mended | no |
-| [estimate-ignores-joined-results](bugs/estimate-ignores-joined-results.md) | an independent test of memory and progress | open |  |
-| [estimate-ignores-stored-rows](bugs/estimate-ignores-stored-rows.md) | an independent test of memory and progress | open |  |
+| [estimate-ignores-joined-results](bugs/estimate-ignores-joined-results.md) | an independent test of memory and progress | mended | no |
+| [estimate-ignores-stored-rows](bugs/estimate-ignores-stored-rows.md) | an independent test of memory and progress | mended | yes |
+| [export-folder-can-be-taken](bugs/export-folder-can-be-taken.md) | the check of the promises | open |  |
 | [export-footer-names-another-job](bugs/export-footer-names-another-job.md) | an independent test of an analyst's work | mended | with its group |
 | [export-replaces-adopted-files](bugs/export-replaces-adopted-files.md) | an independent test of the known issues | mended | with its group |
 | [extremes-over-both-ends-round](bugs/extremes-over-both-ends-round.md) | an attempt to break the fixes | mended | no |
-| [failed-append-loads-through-glob](bugs/failed-append-loads-through-glob.md) | an independent attempt to break the fixes to input | open |  |
+| [failed-append-loads-through-glob](bugs/failed-append-loads-through-glob.md) | an independent attempt to break the fixes to input | mended | yes |
+| [failed-drain-makes-snapshot-gone](bugs/failed-drain-makes-snapshot-gone.md) | an independent test of the operator's tools | mended | no |
+| [failed-rerun-makes-night-young](bugs/failed-rerun-makes-night-young.md) | an independent check of clients' requests against the promises | mended | no |
 | [failed-result-deletes-later-table](bugs/failed-result-deletes-later-table.md) | an independent test of an analyst's work | mended | with its group |
+| [far-times-fail-path](bugs/far-times-fail-path.md) | an independent test of the algorithms | mended | no |
 | [few-rows-of-failed-job-delete-export](bugs/few-rows-of-failed-job-delete-export.md) | an independent test of an analyst's work | mended | with its group |
 | [float32-lost-beside-another-file](bugs/float32-lost-beside-another-file.md) | an independent test of an analyst's work | mended | with its group |
 | [folder-values-change](bugs/folder-values-change.md) | an independent test of the connectors | mended | with its group |
+| [formatted-number-makes-column-text](bugs/formatted-number-makes-column-text.md) | loading one small table as spreadsheets save it | mended | yes |
+| [freed-disks-keep-no-catalogue](bugs/freed-disks-keep-no-catalogue.md) | an independent test of the core | mended | no |
+| [full-disks-write-has-no-tail](bugs/full-disks-write-has-no-tail.md) | a review of the known limits, and shown in the simulation | mended within a reserve, and open beyond it | no |
+| [give-up-overlooks-kept-data](bugs/give-up-overlooks-kept-data.md) | reading the code | mended | no |
 | [give-up-says-nothing-is-lost](bugs/give-up-says-nothing-is-lost.md) | an independent test of the operator's tools | mended | with its group |
-| [given-up-machines-return-and-fail-night](bugs/given-up-machines-return-and-fail-night.md) | an independent test of the fixes to requests | open |  |
-| [glob-misses-accented-names](bugs/glob-misses-accented-names.md) | an independent test of the clients and connectors | mended | no |
-| [growing-table-fails-waiting-batch](bugs/growing-table-fails-waiting-batch.md) | an independent test of requests | open |  |
+| [given-up-machines-return-and-fail-night](bugs/given-up-machines-return-and-fail-night.md) | an independent test of the fixes to requests | mended | no |
+| [glob-misses-accented-names](bugs/glob-misses-accented-names.md) | an independent test of the clients and connectors | mended | yes |
+| [growing-table-fails-waiting-batch](bugs/growing-table-fails-waiting-batch.md) | an independent test of requests | mended | yes |
+| [half-float-loses-fraction](bugs/half-float-loses-fraction.md) | an independent test of the clients | mended | no |
 | [header-flag-reverses-edges](bugs/header-flag-reverses-edges.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-named-twice-doubles-rows](bugs/iceberg-named-twice-doubles-rows.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-rename-reads-dropped-column](bugs/iceberg-rename-reads-dropped-column.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-uncommitted-rows-load](bugs/iceberg-uncommitted-rows-load.md) | an independent check of the known issues | mended | with its group |
 | [jobs-from-before-upgrade-ignore-grants](bugs/jobs-from-before-upgrade-ignore-grants.md) | an independent test of the operator's tools | mended | no |
-| [keyed-retry-refused-after-reload](bugs/keyed-retry-refused-after-reload.md) | an independent test of the fixes to requests | open |  |
-| [late-s3-call-spoils-table](bugs/late-s3-call-spoils-table.md) | an independent test of the known issues | mended | no |
-| [late-s3-removal-takes-marker](bugs/late-s3-removal-takes-marker.md) | an independent test of the known issues | mended for a removal that is up to a minute late | no |
+| [keyed-retry-refused-after-reload](bugs/keyed-retry-refused-after-reload.md) | an independent test of the fixes to requests | mended | yes |
+| [keyed-submit-stopped-keeps-stale-tables](bugs/keyed-submit-stopped-keeps-stale-tables.md) | an independent test of the clients | mended | no |
+| [large-matrix-cut-short-loads](bugs/large-matrix-cut-short-loads.md) | the work on damaged input | mended | no |
+| [late-large-upload-spoils-table](bugs/late-large-upload-spoils-table.md) | the work on late calls to S3 | mended | no |
+| [late-s3-call-spoils-table](bugs/late-s3-call-spoils-table.md) | an independent test of the known issues | mended | yes |
+| [late-s3-removal-takes-marker](bugs/late-s3-removal-takes-marker.md) | an independent test of the known issues | mended for a removal that is up to a minute late | yes |
 | [later-revocation-hides-forgotten-one](bugs/later-revocation-hides-forgotten-one.md) | an independent test of the operator's tools | mended | with its group |
 | [leader-without-mount-keeps-owners](bugs/leader-without-mount-keeps-owners.md) | an independent test of users' access | mended | no |
 | [left-out-rack-loses-its-copies](bugs/left-out-rack-loses-its-copies.md) | an independent test of copies, racks and drains | mended | with its group |
-| [leiden-falls-below-louvain](bugs/leiden-falls-below-louvain.md) | an independent test of the algorithms | mended | no |
+| [leiden-below-louvain-on-few-large-groups](bugs/leiden-below-louvain-on-few-large-groups.md) | an independent test of the clients | mended, but for rare misses | no |
+| [leiden-falls-below-louvain](bugs/leiden-falls-below-louvain.md) | an independent test of the algorithms | mended | yes |
 | [like-gives-vertices-others-properties](bugs/like-gives-vertices-others-properties.md) | an independent test of loads | mended | with its group |
 | [link-in-table-hides-partition](bugs/link-in-table-hides-partition.md) | an independent test of loads | mended | with its group |
 | [linked-partition-loses-its-column](bugs/linked-partition-loses-its-column.md) | an independent test of loads | mended | with its group |
+| [links-and-exports-outlive-revoke](bugs/links-and-exports-outlive-revoke.md) | the check of the promises | mended | yes |
 | [load-credits-copy-known-rotten](bugs/load-credits-copy-known-rotten.md) | an independent test that followed earlier testers' leads | mended | with its group |
 | [load-returns-with-both-copies-in-one-rack](bugs/load-returns-with-both-copies-in-one-rack.md) | an independent test of copies, racks and drains | mended | with its group |
+| [load-root-opens-closed-columns](bugs/load-root-opens-closed-columns.md) | the check of the promises | open |  |
+| [log-on-frozen-disk-silences-node](bugs/log-on-frozen-disk-silences-node.md) | reading, during the mend of hung disks | mended | no |
 | [long-decimals-come-out-rounded](bugs/long-decimals-come-out-rounded.md) | an independent test of the known issues | mended | with its group |
-| [long-decimals-round-across-an-edge](bugs/long-decimals-round-across-an-edge.md) | the work on long decimals in results | open |  |
+| [long-decimals-round-across-an-edge](bugs/long-decimals-round-across-an-edge.md) | the work on long decimals in results | mended | no |
 | [lost-machine-fills-disks-in-turn](bugs/lost-machine-fills-disks-in-turn.md) | an independent test of copies, racks and drains | mended | with its group |
 | [lost-origins-block-drains-for-ever](bugs/lost-origins-block-drains-for-ever.md) | an independent test of copies, racks and drains | mended | with its group |
-| [lost-snapshot-blocks-its-reload](bugs/lost-snapshot-blocks-its-reload.md) | an independent test of the operator's tools | open |  |
+| [lost-snapshot-blocks-its-reload](bugs/lost-snapshot-blocks-its-reload.md) | an independent test of the operator's tools | mended | yes |
+| [many-places-are-rounded](bugs/many-places-are-rounded.md) | the work on long amounts | mended | yes |
 | [metrics-fail-while-leader-waits](bugs/metrics-fail-while-leader-waits.md) | an independent test of the operator's tools | mended | with its group |
+| [missing-date-turns-days-into-seconds](bugs/missing-date-turns-days-into-seconds.md) | an independent test of the clients | mended | no |
 | [misspelt-except-opens-column](bugs/misspelt-except-opens-column.md) | an independent test of access and quotas | mended | with its group |
 | [moved-link-fails-load-that-goes-on](bugs/moved-link-fails-load-that-goes-on.md) | an independent test of loads | mended in part | no |
 | [names-and-values-silently-misread](bugs/names-and-values-silently-misread.md) | an independent test that followed earlier leads | mended | with its group |
-| [neighbours-overrun-shuts-everyone-out](bugs/neighbours-overrun-shuts-everyone-out.md) | an independent test of memory and progress | open |  |
+| [neighbours-overrun-shuts-everyone-out](bugs/neighbours-overrun-shuts-everyone-out.md) | an independent test of memory and progress | mended | no |
 | [nested-between-swells-coordinator](bugs/nested-between-swells-coordinator.md) | an independent test of the analysts' tools | mended | yes |
 | [networkx-drops-nanoseconds](bugs/networkx-drops-nanoseconds.md) | an independent test of an analyst's work | mended | with its group |
-| [new-hosts-take-absent-names](bugs/new-hosts-take-absent-names.md) | an independent test of copies | open |  |
-| [new-leader-fails-all-hung-disks](bugs/new-leader-fails-all-hung-disks.md) | an independent check of clients' records | open |  |
+| [new-hosts-take-absent-names](bugs/new-hosts-take-absent-names.md) | an independent test of copies | mended | no |
+| [new-leader-fails-all-hung-disks](bugs/new-leader-fails-all-hung-disks.md) | an independent check of clients' records | mended | no |
+| [new-leader-fails-queue-for-quota](bugs/new-leader-fails-queue-for-quota.md) | an independent test of the operator's tools | mended | no |
 | [new-leader-mixes-vertex-file](bugs/new-leader-mixes-vertex-file.md) | an independent test of loads | mended | no |
 | [newer-backup-brings-tokens-back](bugs/newer-backup-brings-tokens-back.md) | an independent test of the operator's tools | mended | with its group |
+| [old-batch-with-failed-job-plants-stale-table](bugs/old-batch-with-failed-job-plants-stale-table.md) | an independent test of the clients | mended | no |
+| [old-calendar-shifts-times](bugs/old-calendar-shifts-times.md) | an independent test of the connectors | mended | no |
 | [old-delta-log-hides-iceberg](bugs/old-delta-log-hides-iceberg.md) | an independent test of the connectors | mended | with its group |
 | [old-snapshot-adds-decimals-as-floats](bugs/old-snapshot-adds-decimals-as-floats.md) | an independent test of the operator's tools | mended | with its group |
-| [one-node-ending-makes-up-kill-all](bugs/one-node-ending-makes-up-kill-all.md) | an independent test of the operator's tools | mended | no |
-| [other-groups-jobs-restart](bugs/other-groups-jobs-restart.md) | an independent check of clients' records | open |  |
+| [one-machine-name-in-two-racks](bugs/one-machine-name-in-two-racks.md) | an independent test of the copies | mended | no |
+| [one-node-ending-makes-up-kill-all](bugs/one-node-ending-makes-up-kill-all.md) | an independent test of the operator's tools | mended | yes |
+| [operators-load-blocks-jobs](bugs/operators-load-blocks-jobs.md) | reading the scheduler | open |  |
+| [operators-reload-strands-users-jobs](bugs/operators-reload-strands-users-jobs.md) | an independent check of clients' requests against the promises | mended | yes |
+| [origins-written-off-while-away](bugs/origins-written-off-while-away.md) | reading the code | mended | no |
+| [other-groups-jobs-restart](bugs/other-groups-jobs-restart.md) | an independent check of clients' records | mended | no |
 | [overtaken-night-replaces-later-table](bugs/overtaken-night-replaces-later-table.md) | an independent test of an analyst's work | mended | with its group |
+| [own-column-pruned-by-folder](bugs/own-column-pruned-by-folder.md) | an independent test of the connectors | open |  |
 | [padded-hours-become-text](bugs/padded-hours-become-text.md) | an independent attempt to break the fixes to input | mended | no |
-| [plain-http-retry-acts-twice](bugs/plain-http-retry-acts-twice.md) | an independent test of requests | open |  |
+| [plain-http-retry-acts-twice](bugs/plain-http-retry-acts-twice.md) | an independent test of requests | mended | no |
 | [position-deletes-swell-plan](bugs/position-deletes-swell-plan.md) | an independent test of the connectors | mended | with its group |
-| [power-cut-calls-results-lost](bugs/power-cut-calls-results-lost.md) | the audit, in CI | mended | no |
+| [power-cut-calls-results-lost](bugs/power-cut-calls-results-lost.md) | the audit, in CI | mended | yes |
 | [printed-decimal-changes-last-digit](bugs/printed-decimal-changes-last-digit.md) | an attempt to break the fixes | mended | no |
 | [pruned-header-reverses-edges](bugs/pruned-header-reverses-edges.md) | an independent test of the connectors | mended | with its group |
-| [python-batch-forgets-removed-jobs](bugs/python-batch-forgets-removed-jobs.md) | an independent test of the fixes to requests | open |  |
+| [python-batch-forgets-removed-jobs](bugs/python-batch-forgets-removed-jobs.md) | an independent test of the fixes to requests | mended | no |
+| [python-raises-other-errors](bugs/python-raises-other-errors.md) | giving each method arguments of the wrong kind | mended | no |
 | [python-uses-another-clusters-job](bugs/python-uses-another-clusters-job.md) | an independent test of an analyst's work | mended | with its group |
-| [question-stands-in-for-night](bugs/question-stands-in-for-night.md) | an independent test of the operator's tools | open |  |
+| [question-stands-in-for-night](bugs/question-stands-in-for-night.md) | an independent test of the operator's tools | mended | yes |
+| [rack-cut-strands-tonights-snapshot](bugs/rack-cut-strands-tonights-snapshot.md) | an independent test of the operator's tools | mended | no |
+| [random-rounding-misses-tolerance](bugs/random-rounding-misses-tolerance.md) | an attempt to break the bound of random rounding | mended | no |
+| [rare-lake-types-refused](bugs/rare-lake-types-refused.md) | an independent test of the connectors | mended | yes |
 | [ray-host-lost-to-brief-disk-fault](bugs/ray-host-lost-to-brief-disk-fault.md) | an independent test of the clients and connectors | mended | no |
+| [refusals-tell-too-much](bugs/refusals-tell-too-much.md) | an independent test of access | mended | no |
 | [refused-export-closes-the-root](bugs/refused-export-closes-the-root.md) | an independent test of users' access | mended | with its group |
-| [refused-old-batch-plants-stale-table](bugs/refused-old-batch-plants-stale-table.md) | an attempt to break the fixes | mended | no |
-| [removed-load-comes-back](bugs/removed-load-comes-back.md) | an independent test of requests | open |  |
+| [refused-old-batch-plants-stale-table](bugs/refused-old-batch-plants-stale-table.md) | an attempt to break the fixes | mended | yes |
+| [reload-drops-good-night](bugs/reload-drops-good-night.md) | an independent check of clients' requests against the promises | mended | no |
+| [reload-skips-other-snapshots-used-result](bugs/reload-skips-other-snapshots-used-result.md) | an independent check of clients' requests against the promises | mended | yes |
+| [removed-load-comes-back](bugs/removed-load-comes-back.md) | an independent test of requests | mended | no |
 | [removing-failed-jobs-makes-night-good](bugs/removing-failed-jobs-makes-night-good.md) | an independent test of the operator's tools | mended | with its group |
-| [replaced-coordinator-still-answers](bugs/replaced-coordinator-still-answers.md) | an independent attempt to break the fixes for the catalogue | open |  |
+| [repaired-rack-has-no-tail](bugs/repaired-rack-has-no-tail.md) | an independent test of the core | mended | no |
+| [repeated-load-in-outage-strips-results](bugs/repeated-load-in-outage-strips-results.md) | an independent check of clients' requests against the promises | mended | yes |
+| [replaced-coordinator-still-answers](bugs/replaced-coordinator-still-answers.md) | an independent attempt to break the fixes for the catalogue | mended | yes |
 | [rerun-batch-cannot-be-joined](bugs/rerun-batch-cannot-be-joined.md) | an independent test of an analyst's work | mended, unless the second load placed the vertices differently, as on another number of shards | no |
 | [rerun-destroys-result-it-cannot-remake](bugs/rerun-destroys-result-it-cannot-remake.md) | an independent test of copies and outages | mended | with its group |
-| [rerun-lengthens-the-night](bugs/rerun-lengthens-the-night.md) | an independent test of the dashboard | open |  |
+| [rerun-lengthens-the-night](bugs/rerun-lengthens-the-night.md) | an independent test of the dashboard | mended | no |
 | [rerun-reads-anothers-result](bugs/rerun-reads-anothers-result.md) | an independent test of access and quotas | mended | with its group |
-| [restart-fails-queue-for-quota](bugs/restart-fails-queue-for-quota.md) | an independent test of the operator's tools | mended | no |
-| [restart-makes-blank-catalogue-sound](bugs/restart-makes-blank-catalogue-sound.md) | an independent attempt to break the keeping of the embedded catalogue | mended | no |
-| [restarting-unread-holders-makes-snapshot-gone](bugs/restarting-unread-holders-makes-snapshot-gone.md) | an independent test of the fixes to requests | mended | no |
+| [reshaped-columns-fill-the-disk](bugs/reshaped-columns-fill-the-disk.md) | reading the code | mended | no |
+| [respelled-uuid-across-an-edge](bugs/respelled-uuid-across-an-edge.md) | an independent test of the clients | mended | no |
+| [restart-fails-queue-for-quota](bugs/restart-fails-queue-for-quota.md) | an independent test of the operator's tools | mended | yes |
+| [restart-makes-blank-catalogue-sound](bugs/restart-makes-blank-catalogue-sound.md) | an independent attempt to break the keeping of the embedded catalogue | mended | yes |
+| [restarting-unread-holders-makes-snapshot-gone](bugs/restarting-unread-holders-makes-snapshot-gone.md) | an independent test of the fixes to requests | mended | yes |
 | [restarts-pile-vertex-table-on-one-disk](bugs/restarts-pile-vertex-table-on-one-disk.md) | an independent test of copies, racks and drains | mended | with its group |
-| [restore-turns-rejoined-nodes-away](bugs/restore-turns-rejoined-nodes-away.md) | an independent attempt to break the fixes for copies | mended before any release had it | no |
+| [restore-brings-drained-nodes-back](bugs/restore-brings-drained-nodes-back.md) | an independent test of the core | mended | no |
+| [restore-turns-rejoined-nodes-away](bugs/restore-turns-rejoined-nodes-away.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |
+| [restored-catalogue-calls-holders-drained](bugs/restored-catalogue-calls-holders-drained.md) | an independent test of the operator's tools | mended | no |
+| [restored-rerun-deletes-newer-backups-result](bugs/restored-rerun-deletes-newer-backups-result.md) | an independent check of clients' requests, from reading the code | mended | no |
 | [retention-fails-users-load](bugs/retention-fails-users-load.md) | an independent test of loads | mended | no |
+| [retry-refused-during-interrupted-reload](bugs/retry-refused-during-interrupted-reload.md) | seeds 1023 and 1032 of the simulation with `--away` | mended | no |
+| [returned-result-never-gets-its-columns](bugs/returned-result-never-gets-its-columns.md) | the simulation with `--away`, in about one seed of six | mended | no |
 | [returning-machines-fail-the-reload](bugs/returning-machines-fail-the-reload.md) | an independent test of copies and outages | mended | with its group |
 | [reused-key-skips-revocation](bugs/reused-key-skips-revocation.md) | an independent test of the operator's tools | mended | no |
 | [rival-exports-nest-tables](bugs/rival-exports-nest-tables.md) | an independent test of an analyst's work | mended | with its group |
-| [rotten-tail-is-never-mended](bugs/rotten-tail-is-never-mended.md) | an independent attempt to break the fixes for the catalogue | open |  |
+| [rotten-tail-is-never-mended](bugs/rotten-tail-is-never-mended.md) | an independent attempt to break the fixes for the catalogue | mended | no |
+| [s3-faults-still-fail-work](bugs/s3-faults-still-fail-work.md) | reading, after an earlier mend | mended | yes |
 | [same-size-and-time-is-unchanged](bugs/same-size-and-time-is-unchanged.md) | an independent check of the known issues | mended | with its group |
-| [short-search-waits-for-layout](bugs/short-search-waits-for-layout.md) | an independent check of clients' records | open |  |
+| [short-search-waits-for-layout](bugs/short-search-waits-for-layout.md) | an independent check of clients' records | mended | no |
 | [shrinking-the-chart-loses-results](bugs/shrinking-the-chart-loses-results.md) | an independent test of the operator's tools | mended | with its group |
 | [sigterm-of-two-nodes-saves-nothing](bugs/sigterm-of-two-nodes-saves-nothing.md) | an independent test of copies, racks and drains | mended | with its group |
-| [slow-clock-restore-reuses-job-ids](bugs/slow-clock-restore-reuses-job-ids.md) | an independent test of earlier leads | mended | no |
-| [slow-etcd-link-leaves-no-leader](bugs/slow-etcd-link-leaves-no-leader.md) | an independent test of size and slowness | open |  |
-| [slow-first-column-fails-download](bugs/slow-first-column-fails-download.md) | an independent test of size and slowness | open |  |
+| [silent-machines-ids-count-again](bugs/silent-machines-ids-count-again.md) | seed 800128 of the simulation with `--operator` | mended | no |
+| [slow-clock-restore-reuses-job-ids](bugs/slow-clock-restore-reuses-job-ids.md) | an independent test of earlier leads | mended | yes |
+| [slow-etcd-link-leaves-no-leader](bugs/slow-etcd-link-leaves-no-leader.md) | an independent test of size and slowness | mended | no |
+| [slow-first-column-fails-download](bugs/slow-first-column-fails-download.md) | an independent test of size and slowness | mended | no |
 | [slow-link-is-called-silent-for-ever](bugs/slow-link-is-called-silent-for-ever.md) | an independent test under stress | mended | yes |
-| [slow-link-never-takes-batch](bugs/slow-link-never-takes-batch.md) | an independent test of size and slowness | open |  |
-| [slow-lookup-never-answers](bugs/slow-lookup-never-answers.md) | an independent test of size and slowness | open |  |
-| [slow-s3-fails-load](bugs/slow-s3-fails-load.md) | an independent test of size and slowness | open |  |
-| [slow-s3-never-takes-download](bugs/slow-s3-never-takes-download.md) | an independent test of size and slowness | open |  |
-| [small-machine-fails-every-job](bugs/small-machine-fails-every-job.md) | an independent test of memory and progress | open |  |
+| [slow-link-never-takes-batch](bugs/slow-link-never-takes-batch.md) | an independent test of size and slowness | mended | no |
+| [slow-lookup-never-answers](bugs/slow-lookup-never-answers.md) | an independent test of size and slowness | mended | no |
+| [slow-s3-fails-load](bugs/slow-s3-fails-load.md) | an independent test of size and slowness | mended | no |
+| [slow-s3-never-takes-download](bugs/slow-s3-never-takes-download.md) | an independent test of size and slowness | mended | no |
+| [small-group-fails-edge-job](bugs/small-group-fails-edge-job.md) | an independent reading of the limits that are near at the full size | mended | no |
+| [small-machine-fails-every-job](bugs/small-machine-fails-every-job.md) | an independent test of memory and progress | mended | yes |
+| [snapshot-names-leak-and-squat](bugs/snapshot-names-leak-and-squat.md) | the check of the promises | open |  |
+| [sound-machines-called-slow](bugs/sound-machines-called-slow.md) | two independent checks of the promises | mended | no |
 | [spark-csv-parts-split-an-id](bugs/spark-csv-parts-split-an-id.md) | an independent test of the clients and connectors | mended | no |
 | [spark-dynamic-overwrite-refused](bugs/spark-dynamic-overwrite-refused.md) | an independent attempt to break the fixes to input | mended | no |
 | [spark-lz4-called-damaged](bugs/spark-lz4-called-damaged.md) | an independent test of the clients and connectors | mended | no |
@@ -174,24 +241,30 @@ Each was an independent test on real processes. The fixes to what they found hav
 | [spec-mixes-two-versions](bugs/spec-mixes-two-versions.md) | an independent test of the connectors | mended | with its group |
 | [spec-splits-vertices](bugs/spec-splits-vertices.md) | an independent test of the connectors | mended | with its group |
 | [spec-takes-floats-for-decimals](bugs/spec-takes-floats-for-decimals.md) | an independent test of an analyst's work | mended | with its group |
+| [spec-type-replaces-column](bugs/spec-type-replaces-column.md) | an independent test of the connectors | mended | no |
 | [spec-where-takes-another-tables-type](bugs/spec-where-takes-another-tables-type.md) | an independent attempt to break the fixes to input | mended | no |
+| [spoilt-copy-is-published](bugs/spoilt-copy-is-published.md) | an independent test of the clients | mended | no |
 | [spot-disks-count-as-room](bugs/spot-disks-count-as-room.md) | an independent test of the operator's tools | mended | no |
 | [spot-machine-copy-counts](bugs/spot-machine-copy-counts.md) | an independent test of copies, racks and drains | mended | with its group |
 | [sssp-overflows-to-infinity](bugs/sssp-overflows-to-infinity.md) | an independent test of the algorithms | mended | no |
 | [stale-hint-confirms-uncommitted-rows](bugs/stale-hint-confirms-uncommitted-rows.md) | an independent test of open leads | mended | with its group |
 | [start-deletes-lookalike-draft](bugs/start-deletes-lookalike-draft.md) | an independent test of the known issues | mended | with its group |
-| [stopped-spot-node-stops-cluster](bugs/stopped-spot-node-stops-cluster.md) | an independent attempt to break the fixes for copies | mended before any release had it | no |
-| [stopped-submit-keeps-stale-tables](bugs/stopped-submit-keeps-stale-tables.md) | an independent test of the clients | mended, but for `SIGKILL` before the command has said that its batch is queued | no |
+| [stopped-spot-node-stops-cluster](bugs/stopped-spot-node-stops-cluster.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |
+| [stopped-submit-keeps-stale-tables](bugs/stopped-submit-keeps-stale-tables.md) | an independent test of the clients | mended, but for `SIGKILL` before the command has said that its batch is queued | yes |
 | [sum-done-in-one-rack](bugs/sum-done-in-one-rack.md) | an independent test that followed earlier testers' leads | mended | with its group |
-| [survivor-of-two-called-stray](bugs/survivor-of-two-called-stray.md) | an independent attempt to break the keeping of the embedded catalogue | mended, unless the survivor has restarted | no |
+| [survivor-of-two-called-stray](bugs/survivor-of-two-called-stray.md) | an independent attempt to break the keeping of the embedded catalogue | mended, unless the survivor has restarted | yes |
 | [text-and-type-guesses-left](bugs/text-and-type-guesses-left.md) | an independent check of the known issues | mended | with its group |
 | [text-values-change-silently](bugs/text-values-change-silently.md) | an independent test of the clients and connectors | mended | no |
 | [thousands-point-judged-by-file](bugs/thousands-point-judged-by-file.md) | an independent attempt to break the fixes to input | mended | no |
 | [thousands-point-shrinks-amounts](bugs/thousands-point-shrinks-amounts.md) | an independent test of the connectors | mended | with its group |
 | [twice-damaged-pack-stays](bugs/twice-damaged-pack-stays.md) | the simulation, in CI | mended | yes |
 | [twin-coordinators-fight-for-ever](bugs/twin-coordinators-fight-for-ever.md) | an independent test of the operator's tools | mended | no |
-| [two-embedded-leaders-both-confirm](bugs/two-embedded-leaders-both-confirm.md) | an independent attempt to break the keeping of the embedded catalogue | mended | no |
+| [two-embedded-leaders-both-confirm](bugs/two-embedded-leaders-both-confirm.md) | an independent attempt to break the keeping of the embedded catalogue | mended | yes |
+| [two-schemas-pass-for-one-version](bugs/two-schemas-pass-for-one-version.md) | an independent test of the clients | mended | no |
+| [unacknowledged-write-stops-coordinators](bugs/unacknowledged-write-stops-coordinators.md) | a review of the known limits, and shown in the simulation | mended | no |
+| [underscore-hides-rows](bugs/underscore-hides-rows.md) | an independent test of the connectors | mended | yes |
 | [unread-rot-counts-as-copy](bugs/unread-rot-counts-as-copy.md) | an independent test of the known issues | mended | with its group |
+| [up-cannot-upgrade-on-full-disk](bugs/up-cannot-upgrade-on-full-disk.md) | an independent test of the operator's tools | mended | no |
 | [up-ignores-changed-settings](bugs/up-ignores-changed-settings.md) | an independent test of the operator's tools | mended | with its group |
 | [upgrade-blames-user-for-anothers-removed-job](bugs/upgrade-blames-user-for-anothers-removed-job.md) | an independent test of the fixes to requests | open |  |
 | [upgrade-breaks-exports](bugs/upgrade-breaks-exports.md) | an independent test of the fixes to results | kept, as upgrade steps |  |
@@ -200,9 +273,15 @@ Each was an independent test on real processes. The fixes to what they found hav
 | [users-publishing-link-fails-load](bugs/users-publishing-link-fails-load.md) | an independent attempt to break the fixes to input | mended | no |
 | [uses-of-wide-result-swell-leader](bugs/uses-of-wide-result-swell-leader.md) | an independent test of access and quotas | mended | with its group |
 | [valid-lake-tables-refused](bugs/valid-lake-tables-refused.md) | an independent test of the connectors | mended | with its group |
-| [voters-wait-for-dead-machine](bugs/voters-wait-for-dead-machine.md) | a review of the known limits, and shown by an independent test | mended for four machines; impossible for three | no |
+| [voters-beyond-assumptions](bugs/voters-beyond-assumptions.md) | a review of the known limits | no fix is possible |  |
+| [voters-wait-for-dead-machine](bugs/voters-wait-for-dead-machine.md) | a review of the known limits, and shown by an independent test | mended for four machines | yes |
 | [wait-succeeds-after-failed-rerun](bugs/wait-succeeds-after-failed-rerun.md) | an independent test of the fixes to requests | mended | no |
+| [wait-succeeds-with-lost-results](bugs/wait-succeeds-with-lost-results.md) | an independent test of the fixes to requests | mended | no |
+| [waiting-export-fills-emptied-folder](bugs/waiting-export-fills-emptied-folder.md) | an attempt to break the fix for `submit --out` | open |  |
+| [waiting-submit-fills-emptied-folder](bugs/waiting-submit-fills-emptied-folder.md) | the work on overtaken nights | mended | no |
 | [wandering-slowness-restarts-load](bugs/wandering-slowness-restarts-load.md) | the runs at the real size, and reproduced by an independent test of size and slowness | mended | no |
+| [wandering-slowness-restarts-storing](bugs/wandering-slowness-restarts-storing.md) | the narrow night | mended | no |
 | [wandering-slowness-starves-pagerank](bugs/wandering-slowness-starves-pagerank.md) | an independent test of size and slowness | mended | no |
 | [wide-results-fill-the-disks](bugs/wide-results-fill-the-disks.md) | an independent test of access and quotas | mended | with its group |
 | [widened-partition-revives-rows](bugs/widened-partition-revives-rows.md) | an independent test of the connectors | mended | with its group |
+| [zero-link-speed-crashes-leader](bugs/zero-link-speed-crashes-leader.md) | the narrow night | mended | no |

@@ -11,3 +11,5 @@
 **Test.** `a_job_that_needs_large_machines_fails_alone_when_too_few_of_them_are_left` in `crates/coordinator/src/cluster/tests/misfits.rs`.
 
 **Cost.** None. The others still wait with that job for the minute in which its machine may return.
+
+**Attempt to break it.** None yet.

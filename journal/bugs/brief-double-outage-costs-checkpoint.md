@@ -15,4 +15,4 @@ It was seen to fail before the fix.
 
 **Cost:** A job whose checkpoint is really lost starts again up to one failure timeout later.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried restarts, pauses and slow boots of two, three and all machines, and found nothing.

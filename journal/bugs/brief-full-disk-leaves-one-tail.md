@@ -12,4 +12,4 @@
 
 **Cost.** Each write waits for that try, which sends up to 5 MiB.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [freed-disks-keep-no-catalogue](freed-disks-keep-no-catalogue.md) and [repaired-rack-has-no-tail](repaired-rack-has-no-tail.md).

@@ -15,3 +15,5 @@ still tried by the average, since its rows may repeat or be filtered out, and is
 **Test.** `tests/sandboxed/test_busy_pair_passes_memory_limit.py`. The reproduction says `held`: the job ends, with a peak of 122 MiB.
 
 **Cost.** One more barrier in a load, and a number for each shard in a snapshot's record. Snapshots from earlier builds have no counts, and go by the average.
+
+**Attempt to break it.** An independent test tried five jobs at the estimated limit, and found nothing.

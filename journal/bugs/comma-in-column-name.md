@@ -13,3 +13,5 @@
 **Test.** `test_a_columns_name_may_have_a_comma` in `python/tests/test_extremes.py`.
 
 **Cost.** A name that begins and ends with a quote must now be quoted.
+
+**Attempt to break it.** None yet.

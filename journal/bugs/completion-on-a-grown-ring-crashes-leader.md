@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried growth from two nodes to eight during a load, and found nothing.

@@ -22,3 +22,5 @@ Also `a_holder_that_is_no_slower_than_the_others_have_just_been_is_not_late` and
 
 **Cost.** After such false alarms, a link that then dies is found in 24 s instead of 8. A dead node is found as soon as before. A node that has lost both holders of a blob, while it fetches others, may take four timeouts to say so.
 Silences of over 24 s still restart work.
+
+**Attempt to break it.** None yet.

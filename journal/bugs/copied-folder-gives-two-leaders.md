@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `half_with_a_lease_cannot_vouch_for_an_embedded_catalogue_that_was_last_led_elsewhere`.
 
 **Cost.** One more record. After a move, the first leader waits for as many machines as with etcd. A clone with the same `--machine` and path passes for a restart.
+
+**Attempt to break it.** None yet.

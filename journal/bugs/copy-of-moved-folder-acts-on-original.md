@@ -11,3 +11,5 @@
 **Test.** `tests/cluster/local.rs`, `a_copy_of_a_folder_may_use_the_catalogue_in_etcd_only_once_the_original_is_gone`.
 
 **Cost.** Nothing tells a removed original from a renamed one. So after a move to another file system, the operator must remove the note, as the refusal says. A folder that this build has never started has no note, and a clone of the whole file system keeps the inode. Those show only while the original is where it last ran.
+
+**Attempt to break it.** An independent test tried moved and copied folders, and found nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** If that machine is the one at fault, finding out takes one more round, of about 16 s.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools lost none of 899 results through five kinds of cut. It found [a hang](rack-cut-strands-tonights-snapshot.md).

@@ -12,4 +12,4 @@
 
 **Cost.** The other copies are not read back first.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried the drain of a whole rack that was cut off, and found nothing.

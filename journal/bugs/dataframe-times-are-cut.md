@@ -14,4 +14,4 @@
 
 **Cost.** One more pass over each column of objects.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients found [missing-date-turns-days-into-seconds](missing-date-turns-days-into-seconds.md).

@@ -12,4 +12,4 @@
 
 **Cost.** A disk that has only gone read-only has its copies moved too, as in the last release.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried failing, read-only, full and frozen disks, with a drain and another loss, and found nothing.

@@ -13,3 +13,5 @@
 **Test.** `test_a_file_of_deletes_is_not_known_by_its_size_and_time` in `python/tests/test_lake_types.py`.
 
 **Cost.** A plan sends a stamp for each pair of a data file and a file of deletes.
+
+**Attempt to break it.** None yet.

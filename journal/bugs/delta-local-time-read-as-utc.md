@@ -13,3 +13,5 @@
 **Test.** `test_a_time_in_the_zone_of_sparks_session_is_not_taken_for_utc` in `python/tests/test_lake_types.py`.
 
 **Cost.** Such tables need `--type` even if they were written in UTC. Without it, up to 18 more hours of files are opened at each end of a range.
+
+**Attempt to break it.** An independent test tried delta-encoded integers and delta-rs's partitions, comparing only counts, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_cluster_becomes_whole_though_the_members_of_its_store_differ`. The run on real etcd was not repeated, since its members diverged by chance.
 
 **Cost.** Such a leader may wait 2 s for a member that is silent. The members themselves still differ, and must be replaced.
+
+**Attempt to break it.** None yet.

@@ -12,4 +12,4 @@
 
 **Cost.** After a restore, a machine that died under an earlier leader can only be given up, until `--abandon-term`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [drain-forgets-that-partner-was-blank](drain-forgets-that-partner-was-blank.md).

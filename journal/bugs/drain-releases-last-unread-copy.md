@@ -12,4 +12,4 @@
 
 **Cost.** That drain fails even if what is missing was never on that disk.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [failed-drain-makes-snapshot-gone](failed-drain-makes-snapshot-gone.md).

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [drained-host-returns-beside-its-successor](drained-host-returns-beside-its-successor.md).

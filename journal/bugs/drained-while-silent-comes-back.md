@@ -12,4 +12,4 @@
 
 **Cost.** None beyond that fix.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried nodes that wake while the coordinator's disk is lost, and found nothing.

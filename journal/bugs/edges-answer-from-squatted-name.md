@@ -11,3 +11,5 @@
 **Test.** `rows_come_from_a_users_snapshot_only_for_those_who_name_its_loader` and `a_cycle_is_traced_on_a_snapshot_that_has_given_up_its_name` in `tests/api/grants.rs`.
 
 **Cost.** A program that asks for the rows of another user's snapshot must name that user.
+
+**Attempt to break it.** None yet.

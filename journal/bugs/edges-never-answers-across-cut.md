@@ -11,3 +11,5 @@
 **Test.** `tests/sandboxed/test_edges_never_answers_across_cut.py`, which failed before, and `a_silent_holder_delays_one_blob_and_not_each`.
 
 **Cost.** None known. `status` still shows nothing of a cut until a run meets it.
+
+**Attempt to break it.** None yet.

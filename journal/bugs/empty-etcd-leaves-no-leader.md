@@ -11,3 +11,5 @@
 **Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_store_that_is_emptied_under_running_coordinators_gets_the_catalogue_back`.
 
 **Cost.** None known.
+
+**Attempt to break it.** None yet.

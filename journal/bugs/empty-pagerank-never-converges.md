@@ -11,3 +11,5 @@
 **Test.** `python/tests/test_extremes.py`, `test_no_ranks_at_all_meet_a_tolerance_of_zero`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `a_record_may_go_between_its_listing_and_its_abort` in `crates/publish/src/turn/uploads.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

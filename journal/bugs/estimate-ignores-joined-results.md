@@ -13,3 +13,5 @@ results that its jobs use, with the function that admission uses. A shard's ids 
 **Test.** `tests/sandboxed/test_estimate_ignores_joined_results.py`. The reproduction says `held`.
 
 **Cost.** A small job joins a large result one shard at a time on each node, with two barriers for each.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@ the snapshot.
 **Test.** `tests/sandboxed/test_estimate_ignores_stored_rows.py`. The reproduction says `held`.
 
 **Cost.** None.
+
+**Attempt to break it.** An independent test tried five jobs at the estimated limit, and found nothing.

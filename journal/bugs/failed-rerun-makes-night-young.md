@@ -11,3 +11,5 @@
 **Test.** The test of reruns that give no result in `crates/coordinator/src/cluster/tests/away.rs`.
 
 **Cost.** One more field in a job's record.
+
+**Attempt to break it.** None yet.

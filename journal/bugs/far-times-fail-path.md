@@ -13,3 +13,5 @@
 **Test.** `test_a_cycle_may_pass_through_any_time` in `python/tests/test_extremes.py`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

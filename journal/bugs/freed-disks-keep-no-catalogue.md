@@ -11,3 +11,5 @@
 **Test.** `crates/node/src/keeping.rs`, `a_base_is_asked_for_once_whenever_a_disk_that_lacks_one_has_gained_room`.
 
 **Cost.** A keeper that is short of room is sent the whole catalogue more often.
+
+**Attempt to break it.** None yet.

@@ -14,3 +14,5 @@ No reserve covers every write. Confirming none without a tail would be safe, but
 **Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_batch_that_is_taken_while_every_disk_is_full_is_given_back`, and the unit test of `storage/src/tail/reserve.rs`. `tests/sandboxed/test_full_disks_write_has_no_tail.py` shows what is left, and is expected to fail.
 
 **Cost.** 256 KiB on each keeper's disk.
+
+**Attempt to break it.** None yet.

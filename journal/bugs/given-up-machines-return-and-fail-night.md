@@ -12,3 +12,5 @@ comes or goes just before the commit no longer fails the load either.
 **Test.** `a_load_that_has_taken_a_lost_snapshots_name_ends_although_that_returns` in `crates/coordinator/src/cluster/tests/away.rs`.
 
 **Cost.** The renamed snapshot takes room until it is removed.
+
+**Attempt to break it.** None yet.

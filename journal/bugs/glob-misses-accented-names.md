@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients tried 292 loads through `?*`, `*` and `**`, and found nothing.

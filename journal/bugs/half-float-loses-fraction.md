@@ -13,3 +13,5 @@
 **Test.** `test_a_column_of_mixed_objects_is_exact_or_refused` in `python/tests/test_extremes.py`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

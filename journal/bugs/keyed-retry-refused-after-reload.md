@@ -11,3 +11,5 @@
 **Test.** `a_batch_can_be_repeated_by_its_key_on_the_equal_of_its_snapshot` in `crates/coordinator/src/cluster/tests/away.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** An independent test tried `--with`, `--path-to`, `--join`, `uses` and `--like` through restarts and removals, and found nothing.

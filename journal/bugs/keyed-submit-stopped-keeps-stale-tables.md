@@ -13,3 +13,5 @@
 **Test.** `test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside` in `python/tests/test_s3_late.py`.
 
 **Cost.** A first signal also waits for that survey.
+
+**Attempt to break it.** None yet.

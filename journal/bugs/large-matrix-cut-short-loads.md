@@ -13,3 +13,5 @@
 **Test.** `a_matrix_that_is_too_long_for_a_survey_must_be_whole_too` in `crates/tables/tests/tables/damage.rs`.
 
 **Cost.** One thread reads such a file.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `a_download_that_is_too_large_to_copy_ends_with_its_turn` in `crates/publish/src/tests/rule.rs`.
 
 **Cost.** Four more requests.
+
+**Attempt to break it.** None yet.

@@ -23,4 +23,4 @@ who means to remove those parts removes that file first, so a late removal canno
 The uploads at first broke servers that take the call for another: their answer counted as an outage, and no table could be replaced. Three older reproductions showed that.
 `test_a_server_that_takes_an_upload_for_another_call_gets_plain_copies` guards it, and was not seen to fail.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients replaced tables on SeaweedFS in about 160 rounds, with late, lost and failed calls. Only copies that the server itself spoilt went unnoticed.

@@ -17,4 +17,4 @@ refusing it altogether would stop every replacement there.
 
 **Cost.** On such a server, up to a minute after a publisher was killed between two particular requests.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients replaced tables on SeaweedFS in about 160 rounds, with late, lost and failed calls. Only copies that the server itself spoilt went unnoticed.

@@ -17,3 +17,5 @@ No number of searches makes the bound certain, since the reference's one search 
 **Test.** `test_a_few_large_groups_are_not_left_merged` in `python/tests/test_heavy_vertices.py`, whose last case is expected to fail.
 
 **Cost.** A graph with fewer than about 24 communities of equal volume takes 2 to 8 times as many searches, each with up to three more iterations. Small graphs get those iterations too.
+
+**Attempt to break it.** None yet.

@@ -18,4 +18,4 @@ and searches up to 64 times. `verify` is unchanged. The bound is still one that 
 **Cost.** A weighted job whose weight lies on fewer than about 256 vertices takes several times as long: up to 8 times on a large
 graph, and up to 64 searches on a small one. Every weighted iteration has one more barrier.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients found [leiden-below-louvain-on-few-large-groups](leiden-below-louvain-on-few-large-groups.md).

@@ -14,3 +14,5 @@ the exports that would now be refused. A request that reads or waits has its tok
 `crates/coordinator/src/cluster/tests/exports.rs`. The deposed leader's quota has none.
 
 **Cost.** Two more messages in the protocol. Each blob of a user's download takes a round trip to the leader and its store, and the download waits while there is no leader. The operator's are as before.
+
+**Attempt to break it.** An independent test tried four kinds of revocation, and 61 honest downloads and exports under faults, and found nothing.

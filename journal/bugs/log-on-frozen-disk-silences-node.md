@@ -10,3 +10,5 @@ or any log of a coordinator could so stop the thread that sends heartbeats (P39)
 **Test.** `a_log_that_hangs_holds_nobody_up_and_gets_the_lines_when_it_answers`.
 
 **Cost.** Two thread switches for each line. A process that is killed while its disk is busy or hung loses the lines that were still held.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart` in `python/tests/test_extremes.py`.
 
 **Cost.** Eight more bytes a vertex for each such part. Memory is estimated without the columns' types, so that is reserved for every part of an expression that reads both ends.
+
+**Attempt to break it.** None yet.

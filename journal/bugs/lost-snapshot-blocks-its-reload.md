@@ -12,3 +12,5 @@ load it again, which was refused as over quota. The refusal advises `rm`, which 
 **Test.** `tests/sandboxed/test_lost_snapshot_blocks_its_reload.py`.
 
 **Cost.** If the lost snapshot returns during a load of other input, its user has one more than the quota.
+
+**Attempt to break it.** An independent test tried reloads after a restart, and found nothing.

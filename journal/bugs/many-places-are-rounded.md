@@ -13,3 +13,5 @@
 **Test.** `a_number_of_many_places_is_rounded_only_when_asked` in `crates/tables/tests/tables/numbers.rs`.
 
 **Cost.** Each such number is printed once to check it. Floats that were printed loosely need `--type COLUMN=float`.
+
+**Attempt to break it.** An independent test tried floats of five writers, comparing only counts, and found nothing.

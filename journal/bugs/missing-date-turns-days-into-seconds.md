@@ -13,3 +13,5 @@
 **Test.** `test_a_missing_date_leaves_the_others_dates` in `python/tests/test_extremes.py`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -16,3 +16,5 @@ Work that overruns in smaller allocations, and the building of a layout, cannot 
 `a_job_that_reached_the_limit_shuts_nobody_out_once_it_has_saved_alone` in `crates/coordinator/src/cluster/tests/waits.rs`. The reproduction says `held`.
 
 **Cost.** 16 bytes and a few atomic operations for each such allocation. A pass may wait up to 10 s for the memory of one that is stopped.
+
+**Attempt to break it.** None yet.

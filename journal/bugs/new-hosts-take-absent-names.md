@@ -13,3 +13,5 @@ with all their data.
 **Test.** `an_absent_nodes_name_goes_to_its_folder_on_another_host_but_not_to_a_new_one` in `crates/coordinator/src/cluster/tests/racks.rs`.
 
 **Cost.** One more field in a node's record. A blank replacement with another host name is a new node, and the old one is awaited until it is given up. `--name` says that it is the same.
+
+**Attempt to break it.** None yet.

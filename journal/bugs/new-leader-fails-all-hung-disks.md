@@ -13,3 +13,5 @@ or calling stall (`membership/hung.rs`). It joins as one that sits out, and only
 `tests/sandboxed/test_new_leader_fails_all_hung_disks.py`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `a_later_table_refuses_an_earlier_batch_even_where_that_has_no_result` in `tests/cluster/replacing.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

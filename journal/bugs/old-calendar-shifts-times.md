@@ -13,3 +13,5 @@
 **Test.** `a_time_before_1900_in_sparks_old_calendar_is_refused_outside_utc` in `crates/tables/tests/tables/parquet_types.rs`.
 
 **Cost.** Files of Spark before 3.2 name no zone, so such times in them need `--type`.
+
+**Attempt to break it.** None yet.

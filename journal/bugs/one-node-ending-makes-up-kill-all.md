@@ -12,4 +12,4 @@
 
 **Cost.** A failed `up` may leave processes running, and says so.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried a read-only folder during a drain, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `the_operators_reload_of_a_users_lost_snapshot_runs_her_jobs` in `crates/coordinator/src/cluster/tests/away.rs`.
 
 **Cost.** The user can remove that snapshot, and the operator must remove it to load other input under its name.
+
+**Attempt to break it.** An independent test found that such a load could not be repeated, and that a new leader still renamed the snapshot. Both are mended.

@@ -11,3 +11,5 @@
 **Test.** `a_lost_machine_stops_no_other_groups_pass_that_has_read_another_snapshots_result` in `crates/coordinator/src/cluster/tests/uses.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@ optional header `Phantom-Moment`.
 **Test.** `a_try_that_quotes_no_clock_brings_no_removed_batch_back_however_many_were_submitted_since` in `crates/coordinator/src/cluster/tests/late_tries.rs`.
 
 **Cost.** Receipts have two more subjects. They are still bounded: without the header, a try is new after a day, or after 256 further removed batches (4,096 within 20 minutes).
+
+**Attempt to break it.** None yet.

@@ -35,4 +35,4 @@ The new test then showed the same mistake in one more place. The leader offered 
 
 **Found by** the audit, in CI. **Since the fix** the reproduction holds, and the audit's `groups-and-power` passed 20 times of 20.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried power cuts at random times under downloads, and found nothing.

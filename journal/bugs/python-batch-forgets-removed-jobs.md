@@ -11,3 +11,5 @@
 **Test.** `test_a_batch_that_is_looked_up_later_knows_that_a_job_was_removed` in `python/tests/test_waits.py`.
 
 **Cost.** One more command for such a wait.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `test_every_failure_is_a_phantom_error` in `python/tests/test_extremes.py`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@ The largest earlier batch will not do, since one analyst's sweep would then void
 **Test.** `one_question_is_no_night_where_earlier_nights_were_large` in `crates/server/src/metrics.rs`.
 
 **Cost.** A night that really shrinks to a quarter raises the alert until half of the kept nights are that small. Questions count again once half of the kept snapshots have had no night. Names such as `monday` and `tuesday` are not compared.
+
+**Attempt to break it.** An independent test found that one large batch voided all later nights, which is mended.

@@ -15,3 +15,5 @@ the counts of each copy's readers are gone. Guessing a value from its trend stay
 
 **Cost.** One PageRank of 20 iterations on 2e6 edges and four nodes sent 12% more on Chung-Lu, and 13% more on the rough graph. By the earlier counts, a night's may send up to a fifth more.
 `a_rank_takes_few_bits_on_the_wire` finds 18.5 bits a value, and now allows 19 in place of 18. The nodes' protocol has changed, and `Walk::reading` and `Walk::step` each take one argument less.
+
+**Attempt to break it.** None yet.

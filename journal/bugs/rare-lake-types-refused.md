@@ -13,3 +13,5 @@
 **Test.** One for each in `python/tests/test_lake_types.py`.
 
 **Cost.** Two more crates.
+
+**Attempt to break it.** An independent test tried delta-encoded integers and delta-rs's partitions, comparing only counts, and found nothing.

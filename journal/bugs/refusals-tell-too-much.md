@@ -13,3 +13,5 @@ refused in one way if `x` existed, and in another if not. `--except STRASSE` lef
 `a_column_is_closed_by_its_name_in_the_capitals_of_any_language`.
 
 **Cost.** `--except` of one of two columns that have the same capitals closes both.
+
+**Attempt to break it.** None yet.

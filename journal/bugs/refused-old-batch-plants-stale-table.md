@@ -16,4 +16,4 @@ it does an export. A command that was already running when the later batch came 
 
 **Cost.** One more survey of each folder, for `result --batch` and `submit --key`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients found [old-batch-with-failed-job-plants-stale-table](old-batch-with-failed-job-plants-stale-table.md).

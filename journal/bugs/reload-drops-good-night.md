@@ -11,3 +11,5 @@
 **Test.** `a_batch_counts_as_a_night_of_the_snapshot_that_has_taken_the_place_of_its_own` in `crates/coordinator/src/cluster/tests/reloads.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `a_reload_reruns_the_lost_result_that_a_job_on_another_snapshot_uses` in `crates/coordinator/src/cluster/tests/away.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** An independent test tried reloads after a restart, and found nothing.

@@ -13,3 +13,5 @@ appeared.
 **Test.** `tests/sandboxed/test_removed_load_comes_back.py`, and `crates/coordinator/src/cluster/tests/load_records.rs`.
 
 **Cost.** A load whose client has gone with the leader is listed for five minutes.
+
+**Attempt to break it.** None yet.

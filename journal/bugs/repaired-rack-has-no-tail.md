@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/history/keepers/tests.rs`, `a_keeper_that_has_failed_is_tried_again_as_soon_as_it_has_room`.
 
 **Cost.** None known. `under_replicated` still does not count tails, so it may reach 0 a second early.
+
+**Attempt to break it.** None yet.

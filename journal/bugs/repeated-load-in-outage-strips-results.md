@@ -11,3 +11,5 @@
 **Test.** `a_snapshot_that_was_loaded_again_while_it_was_away_keeps_its_columns_for_its_results` in `crates/coordinator/src/cluster/tests/away.rs`.
 
 **Cost.** One more field in a snapshot's record. Both snapshots take room on the disks meanwhile, and only one counts in a quota.
+
+**Attempt to break it.** An independent test tried `--with`, `--path-to`, `--join`, `uses` and `--like` through restarts and removals, and found nothing.

@@ -13,3 +13,5 @@
 **Cost.** With the embedded store, reads wait once most machines have been off or out of reach for 9 s, as they do after any such pause of the leader while most nodes are down. The list that `give-up` shows waits for no write, so that it can end that wait.
 
 A coordinator that runs on, within reach, while its nodes are restarted on other ports with another `--join`, takes them for stopped. It can be stopped by hand, as the manual asks.
+
+**Attempt to break it.** An independent test tried paused, blank, old and moved coordinators, and found nothing.

@@ -13,3 +13,5 @@
 **Test.** `tests/browser/test_reruns.py`.
 
 **Cost.** One more field in each record. The first rerun of a batch that has ended writes the batch too. Reruns from before the upgrade count as they did.
+
+**Attempt to break it.** None yet.

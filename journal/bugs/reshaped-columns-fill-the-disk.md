@@ -11,3 +11,5 @@
 **Test.** `the_columns_of_all_snapshots_share_one_half_of_the_disk` in `crates/node/src/reshape/shelf.rs`.
 
 **Cost.** On a disk that is short of room, more columns are kept in memory or made again.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `test_one_uuid_or_date_in_two_spellings_fails_an_aggregate` in `python/tests/test_extremes.py`.
 
 **Cost.** Eight more bytes a vertex for each text that is compared across an edge.
+
+**Attempt to break it.** None yet.

@@ -12,4 +12,4 @@
 
 **Cost.** A dead machine's room counts until it is drained or given up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [new-leader-fails-queue-for-quota](new-leader-fails-queue-for-quota.md).

@@ -8,8 +8,8 @@
 
 **Fix.** Only a catalogue that has been used gets voters in that way.
 
-**Test.** `a_node_that_was_lost_with_the_catalogue_does_not_make_a_new_cluster`.
+**Test.** `a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes_can_have_called`.
 
-**Cost.** None.
+**Cost.** The wait lasts a failure timeout and a second. If no old node has called by then, the catalogue passes for a new cluster until one does.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried kills during a recovery, and found nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** Jobs wait for such a node until it returns or is given up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried a load of other input after unreadable holders had stopped, and found nothing.

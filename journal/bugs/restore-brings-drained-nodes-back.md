@@ -11,3 +11,5 @@
 **Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_restore_over_a_store_that_can_be_read_forgets_no_drain`.
 
 **Cost.** None known. If the store cannot be read, a drain is still forgotten, since the node's folder does not record it.
+
+**Attempt to break it.** None yet.

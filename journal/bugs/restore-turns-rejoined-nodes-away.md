@@ -12,4 +12,4 @@
 
 **Cost.** A new field in a node's record.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [restore-brings-drained-nodes-back](restore-brings-drained-nodes-back.md) and [restored-catalogue-calls-holders-drained](restored-catalogue-calls-holders-drained.md).

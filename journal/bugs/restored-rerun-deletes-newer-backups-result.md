@@ -11,3 +11,5 @@
 **Test.** `a_rerun_that_was_pending_in_a_backup_deletes_no_output_that_a_newer_one_lists` in `crates/coordinator/src/cluster/tests/reloads.rs`.
 
 **Cost.** They take room until `--abandon-term` is given. The snapshot also goes when its equal is removed.
+
+**Attempt to break it.** None yet.

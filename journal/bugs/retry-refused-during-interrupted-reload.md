@@ -11,3 +11,5 @@
 **Test.** `a_batch_that_awaits_a_reload_can_be_repeated_to_the_next_leader_before_that_load_is` in `crates/coordinator/src/cluster/tests/reloads.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

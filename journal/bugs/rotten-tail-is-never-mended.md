@@ -11,3 +11,5 @@
 **Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_batch_that_is_taken_after_a_tail_has_rotted_outlives_the_coordinators_machine`, and the unit tests of `storage/src/tail/scrub.rs` and of the keepers.
 
 **Cost.** One more kind of report. A keeper reads its tail at 8 MiB/s, with 20 s between rounds. Rot within one round of the loss of the only other machine is still not mended.
+
+**Attempt to break it.** None yet.

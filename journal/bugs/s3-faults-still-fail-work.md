@@ -11,3 +11,5 @@ A leader or a client that S3 has never served still cannot tell a cut from a wro
 **Test.** `machines_that_slowly_lose_the_input_in_turn_are_all_left_out_while_the_others_read_it`. The export has no test of its own.
 
 **Cost.** An export fails only after five minutes if the leader has the right endpoint and every node a wrong one.
+
+**Attempt to break it.** An independent test dropped and cut requests and replies. The values were right, and two multipart uploads were left open.

@@ -11,3 +11,5 @@
 **Test.** `a_short_search_starts_at_once_on_a_snapshot_without_a_layout_although_its_user_has_no_slot` in `crates/coordinator/src/cluster/tests/waits.rs`.
 
 **Cost.** The build shares the cores with the passes that run.
+
+**Attempt to break it.** None yet.

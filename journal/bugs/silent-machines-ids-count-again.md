@@ -11,3 +11,5 @@
 **Test.** `a_silent_machines_ids_do_not_count_again_when_another_fault_interrupts_the_work_without_it` in `crates/coordinator/src/cluster/tests/durability.rs`.
 
 **Cost.** After two such faults together, a commit may wait until the machine counts as failed, which takes 8 s by default.
+
+**Attempt to break it.** None yet.

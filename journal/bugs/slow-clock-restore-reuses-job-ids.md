@@ -12,4 +12,4 @@
 
 **Cost.** One more sync on each node for each batch. After `accept-loss`, the ids that only absent machines know of still depend on the clock.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried a clock that was an hour behind, with one node wiped, and found nothing.

@@ -13,3 +13,5 @@ Writes had the same fault. A long request is now waited for while its member ans
 **Test.** `crates/catalogue/tests/catalogue/slow_link.rs`, at 100 kB/s on a real etcd.
 
 **Cost.** A leader's first large write takes up to four more round trips. A member that hangs during a long request is passed over after 3 s, not 2 s.
+
+**Attempt to break it.** None yet.

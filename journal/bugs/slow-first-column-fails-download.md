@@ -16,3 +16,5 @@ They now stay while anybody waits for one.
 The first case now ends, after 1,387 s and 698 MiB between the nodes.
 
 **Cost.** Beside a full disk those columns stay up to 5 s longer.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 With all of a cluster's traffic on one link of 4 Mbit/s, the first case now ends after 361 s.
 
 **Cost.** A user can hold their share of the memory for uploads sixteen times as long. A body that stops is given up sooner.
+
+**Attempt to break it.** None yet.

@@ -20,3 +20,5 @@ The lookup still fetches whole columns of ids, so it ends but is no quicker.
 **Test.** `tests/sandboxed/test_slow_lookup_never_answers.py`, which failed before, and `a_try_counts_as_at_work_only_while_its_route_is`.
 
 **Cost.** Two optional headers in the API, and a small request every 6 s during a long one. A dead link is found as soon as before.
+
+**Attempt to break it.** None yet.

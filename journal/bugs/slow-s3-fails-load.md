@@ -12,3 +12,5 @@ Moving bytes also count as an answer from the bucket, so a read of over a minute
 **Test.** `tests/sandboxed/test_slow_s3_fails_load.py`, which failed before, and `an_answer_may_take_minutes_unless_it_stops`.
 
 **Cost.** A server that trickles for ever is waited for, until the load is cancelled.
+
+**Attempt to break it.** None yet.

@@ -14,3 +14,5 @@ Parts were always 10 MiB and S3 takes 10,000, so a download of over 105 GB had t
 **Test.** `tests/sandboxed/test_slow_s3_never_takes_download.py`, which failed before, `an_upload_may_take_minutes`, `an_upload_that_gets_no_answer_is_given_up` and `a_file_as_large_as_s3_takes_fits_in_its_parts`.
 
 **Cost.** A download to a server that takes parts and never answers fails some minutes later than before.
+
+**Attempt to break it.** None yet.

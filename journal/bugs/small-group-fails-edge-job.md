@@ -12,3 +12,5 @@ too large for placement is placed by hash. The narrowing casts in relays, timed 
 **Test.** `a_job_with_more_edges_than_a_groups_nodes_can_number_runs_on_the_whole_ring` in `crates/coordinator/src/cluster/tests/misfits.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -15,3 +15,5 @@ stay where they are. A load leaves nodes out only if the rest keep its copies as
 **Test.** `crates/coordinator/src/cluster/tests/misfits.rs`. The reproduction says `held`.
 
 **Cost.** Such a job waits until no pass uses its snapshot's layout, and then for another layout. Nothing changes among equal machines.
+
+**Attempt to break it.** An independent test found [big-job-fails-small-ones](big-job-fails-small-ones.md).

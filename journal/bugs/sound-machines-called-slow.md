@@ -10,3 +10,5 @@ Busy links that are called slow are a matter of [the price of shunning](../price
 **Test.** `a_node_that_is_cut_off_from_its_partners_has_no_speed`.
 
 **Cost.** A link of under 30 kbit/s gets no verdict.
+
+**Attempt to break it.** None yet.

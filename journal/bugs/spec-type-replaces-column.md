@@ -13,3 +13,5 @@
 **Test.** `a_type_replaces_a_tables_own_only_when_asked` in `crates/tables/tests/tables/specs.rs`.
 
 **Cost.** A spec that means it needs that flag.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `test_a_file_that_the_server_spoils_in_a_copy_is_written_again` in `python/tests/test_s3_late.py`.
 
 **Cost.** Two more small requests for each file in S3.
+
+**Attempt to break it.** None yet.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a cluster still waits for those 64 s, or for `give-up`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried a new leader and a lost machine, and found nothing.

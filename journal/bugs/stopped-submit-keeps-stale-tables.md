@@ -17,4 +17,4 @@ it would be had the command been killed before it began.
 
 **Cost.** A first signal waits for that step.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the clients found [keyed-submit-stopped-keeps-stale-tables](keyed-submit-stopped-keeps-stale-tables.md).

@@ -12,4 +12,4 @@
 
 **Cost.** To begin anew at the same address, stop every old node first.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried two new machines that call first, and found nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** If half of the voters are lost with the coordinator, their nodes must return, if only blank, or the operator must run `accept-loss`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools found [copied-folder-gives-two-leaders](copied-folder-gives-two-leaders.md).

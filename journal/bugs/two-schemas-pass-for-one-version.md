@@ -13,3 +13,5 @@
 **Test.** `test_a_table_that_is_named_in_two_ways_is_read_once` in `python/tests/test_lake_layouts.py`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -11,3 +11,5 @@
 **Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_write_that_was_never_acknowledged_stops_no_coordinator`. The model checks that no confirmed write is ever passed over.
 
 **Cost.** The return stops answers for two failure timeouts, and ends the term. Garbage from before it stays until `--abandon-term`. If the write was a revocation, all tokens are revoked. A machine that returns after `accept-loss` no longer stops the cluster either, so only the log tells of what it had.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@
 **Test.** `a_hidden_file_that_is_named_like_data_is_not_passed_over_in_silence` in `crates/tables/tests/tables/guesses.rs`.
 
 **Cost.** Whoever hides rows in that way needs the glob `[!_]*`.
+
+**Attempt to break it.** An independent test tried five side files, and found nothing.

@@ -11,3 +11,5 @@
 **Test.** `tests/sandboxed/test_up_cannot_upgrade_on_full_disk.py`.
 
 **Cost.** The file keeps its old format until a start finds room.
+
+**Attempt to break it.** None yet.

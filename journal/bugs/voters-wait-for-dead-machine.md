@@ -16,4 +16,4 @@ That first stopped a leader for good which was cut off from two machines of four
 
 **Cost.** If two machines of four are lost at once and are no rack, writes wait for one of them or for the operator, where they used to wait 16 s. Under a new leader reads wait too. Three scenarios of the simulation that lose two of four now label those as a rack, and a fourth has its operator step in.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** An independent test of the operator's tools tried three voters of four on both stores, and found nothing.

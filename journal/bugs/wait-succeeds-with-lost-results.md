@@ -11,3 +11,5 @@
 **Test.** `a_job_that_has_lost_its_result_fails_the_wait` in `src/commands/batch_file.rs`, and `a_command_whose_answer_cannot_be_written_fails_unless_its_reader_has_left` in `tests/cluster/commands.rs`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

@@ -14,3 +14,5 @@ An export that fails leaves no answer.
 **Test.** `a_command_that_still_waits_does_not_fill_a_folder_that_a_later_failure_has_left_empty` in `crates/publish/src/tests/rule.rs`.
 
 **Cost.** Four more requests to S3 for each job. A command that is killed leaves its notes until the next one succeeds.
+
+**Attempt to break it.** None yet.

@@ -13,3 +13,5 @@ And the leader forgot what shunning had thrown away whenever no attempt was runn
 **Test.** `a_read_ends_although_its_routes_change_during_every_try`, `a_pass_gets_its_answers_stored_although_its_replicas_are_slow_in_turn` and `a_fault_does_not_make_the_leader_forget_what_shunning_has_thrown_away`.
 
 **Cost.** A replica that becomes slow after a pass has stored on it for 20 s is borne for longer.
+
+**Attempt to break it.** None yet.

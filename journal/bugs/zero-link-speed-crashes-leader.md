@@ -11,3 +11,5 @@
 **Test.** `links_that_carry_nothing_during_a_check_up_still_have_a_speed_to_plan_with`.
 
 **Cost.** None.
+
+**Attempt to break it.** None yet.

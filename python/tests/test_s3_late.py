@@ -116,6 +116,8 @@ def test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside(s3, graph, 
     jobs = tmp_path / "jobs.jsonl"
     jobs.write_text('{"name": "a", "algorithm": "cc"}')
     graph.submit(jobs).save("s3://graphs/stopped")
+    earlier = s3.head_object(Bucket="graphs", Key="stopped/a/result.parquet")["ETag"]
+    jobs.write_text('{"name": "a", "algorithm": "degree"}')
     batches = len(graph._command("batches"))
     is_held, is_signalled = threading.Event(), threading.Event()
     serve = S3Response._key_response
@@ -131,7 +133,9 @@ def test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside(s3, graph, 
         was_held = is_held.wait(120)
         command.terminate()
         is_signalled.set()
-    assert was_held and "Contents" not in s3.list_objects_v2(Bucket="graphs", Prefix="stopped/a/")
+    # The signal may take effect only after the new table has come.
+    left = s3.list_objects_v2(Bucket="graphs", Prefix="stopped/a/").get("Contents", [])
+    assert was_held and earlier not in [it["ETag"] for it in left]
 
 
 @pytest.mark.parametrize("command", ["save", "export"])
