@@ -129,6 +129,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 [The README](../README.md#known-issues) lists those that are open.
 
 - [The bugs found since 2c3c7b0a, and what their fixes cost](bug-round.md)
+- [A night over narrow links](narrow-night.md)
 - [Known faults that have no test](untested-faults.md)
 - [The work towards 0.2 that was not released](unreleased-work.md)
 - [When a slow node is worth shunning](price-of-shunning.md)

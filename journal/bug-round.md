@@ -62,7 +62,7 @@ Each was an independent test on real processes. The last table says which of the
 | [cut-link-deletes-racks-copies](bugs/cut-link-deletes-racks-copies.md) | an independent check of clients' records | mended | yes |
 | [cut-off-node-cannot-be-drained](bugs/cut-off-node-cannot-be-drained.md) | an independent test of the operator's tools | mended | yes |
 | [cut-off-rack-hides-short-copies](bugs/cut-off-rack-hides-short-copies.md) | an independent test of the operator's tools | mended | no |
-| [damaged-input-loads-silently](bugs/damaged-input-loads-silently.md) | an independent check of the known issues | mended, apart from a failed append in S3, or only to new partitions | with its group |
+| [damaged-input-loads-silently](bugs/damaged-input-loads-silently.md) | an independent check of the known issues | mended, apart from a failed append that leaves no sign | with its group |
 | [dashboard-draws-the-wrong-ring](bugs/dashboard-draws-the-wrong-ring.md) | an independent test of the dashboard in a browser | mended | yes |
 | [dataframe-times-are-cut](bugs/dataframe-times-are-cut.md) | an attempt to break the fixes | mended | yes |
 | [dead-disk-still-counts-as-copy](bugs/dead-disk-still-counts-as-copy.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |

@@ -165,7 +165,7 @@ The simulation's client makes more calls, so a seed no longer takes its old cour
 
 | test | what was lost | mend |
 |---|---|---|
-| `lost_catalogue`: `a_node_that_was_lost_with_the_catalogue…` | A blank catalogue with one blank node refused reads after 10 s, and after a restart. It must now take writes by then, and the refusal is checked only at the first instant. So neither replacement shows [a restart during a recovery](bugs/restart-makes-blank-catalogue-sound.md), whose record names the test that has gone | Check the refusal at each second of the wait, with a restart within it. Record as a cost that the old nodes must call within that wait |
+| `lost_catalogue`: `a_node_that_was_lost_with_the_catalogue…` | A blank catalogue with one blank node refused reads after 10 s, and after a restart. It must now take writes by then, and the refusal is checked only at the first instant. So neither replacement shows [a restart during a recovery](bugs/restart-makes-blank-catalogue-sound.md), whose record names the test that has gone | Done: the refusal is checked at each second of the wait, with a restart within it, and the record has the cost |
 | `test_rotten_tail_is_never_mended.py`, now the simulation's `tail_rots` | The scrub has 60 s, where it had 30. The later job need only be listed, where its result was read | Wait 30 s, and read the result |
 | the simulation's `rack_storm`, and `rack_lost_for_good` with four racks | A rack that boots late replaces the old start, in which all had joined before the load. In `rack_storm` a fault can also be spent on the rack that is still off | Run the same seeds with both starts |
 | `test_slow_etcd_link_leaves_no_leader.py`, now `slow_link.rs` | It shows the slow read, on a slower link. But no coordinator takes over, and a write that fails is tried again until the deadline | Have a standby replace a dead leader over that link, and bound the failed writes |

@@ -1,6 +1,6 @@
 # Damaged input loaded in silence
 
-**State:** mended, apart from a failed append in S3, or [only to new partitions](spark-dynamic-overwrite-refused.md).
+**State:** mended, apart from a failed append that leaves no sign.
 
 **Found by** an independent check of the known issues.
 

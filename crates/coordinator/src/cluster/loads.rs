@@ -28,7 +28,7 @@ impl Cluster {
         if !interrupted::displaces_namesake(self.view(), request) {
             snapshots::check_may_take_name(self.view(), name, user, Some(&asked))?;
         }
-        if interrupted::named(self.view(), name, user).next().is_some() {
+        if for_owner.is_some() || interrupted::named(self.view(), name, user).next().is_some() {
             self.check(super::Access::Write)?;
         }
         if self.tables.room.is_exhausted {

@@ -354,11 +354,18 @@ fn give_up_counts_the_former_result_of_a_job_that_is_being_rerun() {
 }
 
 #[test]
-fn a_new_leader_takes_the_operators_reload_for_the_users_before_her_snapshot_counts_as_lost() {
+fn a_new_leader_takes_the_operators_reload_only_once_it_knows_that_the_users_snapshot_is_lost() {
     let mut rig = Rig::new(6, None);
     rig.begin(&load_request("hers", "h", 1000, Some("ann"))).unwrap();
     rig.change_leader();
+    OTHERS.into_iter().for_each(|node| rig.start(node));
     let request = load_request("again", "h", 1000, None);
-    rig.ask_for_load(&request).unwrap();
-    assert!(rig.cluster.loads.named("h").unwrap().is_for_owner);
+    let tries = (0..600).position(|_| {
+        rig.tick_after(Duration::from_millis(100));
+        rig.ask_for_load(&request).is_ok()
+    });
+    assert!(tries > Some(0), "{tries:?}");
+    rig.wait(60);
+    assert!(rig.cluster.tables.snapshots.named("h-moved-1").is_err());
+    assert_eq!(rig.cluster.tables.snapshots.named("h").unwrap().graph.user.as_deref(), Some("ann"));
 }

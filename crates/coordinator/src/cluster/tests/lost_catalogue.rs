@@ -64,7 +64,14 @@ fn a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes
     let mut rig = Rig::new(3, None);
     rig.cut_power(Contents::new(), 1, Config { seed: 2, ..config() });
     rig.start_with_empty_disk(0);
-    assert!(rig.cluster.check(Access::Read).is_err());
+    for _ in 0..2 {
+        for _ in 0..config().failure_timeout.as_secs() {
+            rig.wait(1);
+            assert!(rig.cluster.check(Access::Read).is_err());
+        }
+        rig.change_leader();
+        rig.rejoin(0..1);
+    }
 }
 
 #[test]
