@@ -21,7 +21,8 @@ def graph(s3):
 
 def start(of_cluster, *words):
     aim = {name: value for name, value in of_cluster._command.environment.items() if value is not None}
-    return subprocess.Popen([binary(), *words], env=os.environ | aim)
+    # After some earlier tests this process ignores SIGTERM, and the command would inherit that.
+    return subprocess.Popen(["env", "--default-signal=TERM", binary(), *words], env=os.environ | aim)
 
 
 def save_until(job, folder, is_held):
@@ -116,8 +117,6 @@ def test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside(s3, graph, 
     jobs = tmp_path / "jobs.jsonl"
     jobs.write_text('{"name": "a", "algorithm": "cc"}')
     graph.submit(jobs).save("s3://graphs/stopped")
-    earlier = s3.head_object(Bucket="graphs", Key="stopped/a/result.parquet")["ETag"]
-    jobs.write_text('{"name": "a", "algorithm": "degree"}')
     batches = len(graph._command("batches"))
     is_held, is_signalled = threading.Event(), threading.Event()
     serve = S3Response._key_response
@@ -133,9 +132,7 @@ def test_a_keyed_submit_that_is_stopped_sets_the_earlier_table_aside(s3, graph, 
         was_held = is_held.wait(120)
         command.terminate()
         is_signalled.set()
-    # The signal may take effect only after the new table has come.
-    left = s3.list_objects_v2(Bucket="graphs", Prefix="stopped/a/").get("Contents", [])
-    assert was_held and earlier not in [it["ETag"] for it in left]
+    assert was_held and "Contents" not in s3.list_objects_v2(Bucket="graphs", Prefix="stopped/a/")
 
 
 @pytest.mark.parametrize("command", ["save", "export"])
