@@ -139,6 +139,15 @@ class Nemesis:
         workload.submit(batch, download=True)
         self.record.write("outlasted", start=start, key=batch.key, kinds=[kind.name])
 
+    def _await_two_holders(self, without: set[str]) -> None:
+        """A rack may leave a result on one machine. Its return must not be what mends that."""
+
+        def has_two() -> bool:
+            jobs = self.client.insist("GET", "/v1/jobs").json()
+            return all(len(set(job["stored_on"]) - without) >= 2 for job in jobs if job["state"] == "done")
+
+        until(f"two holders of every result without {sorted(without)}", has_two)
+
     def _leader(self) -> Machine | None:
         for head, url in zip(self.cluster.heads, self.cluster.urls, strict=True):
             if self.client.request(url, "/readyz", seconds=0.3)[0] == 200:
@@ -169,5 +178,7 @@ class Nemesis:
         try:
             with kind.strike(self._target(machine, other)):
                 yield
+                if kind.scope is Scope.RACK:
+                    self._await_two_holders(without=set(fault["machines"]))
         finally:
             self.record.write("fault", **fault)

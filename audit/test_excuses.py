@@ -156,16 +156,21 @@ def test_a_leader_may_name_fewer_than_two_holders_only_while_they_are_away(tmp_p
     assert objections("m0", "m2")
 
 
-def missing(*counts: int, down_at_last: tuple[str, ...] = ("m1",)) -> list[dict]:
-    looks = zip([19, 21], [("m1",), down_at_last], counts, strict=True)
-    return [status(down) | {"start": at, "end": at, "under_replicated": count} for at, down, count in looks]
+def missing(*counts: int, times: tuple[float, ...] = (15, 19)) -> list[dict]:
+    looks = zip(times, counts, strict=True)
+    return [status(["m1"]) | {"start": at, "end": at, "under_replicated": count} for at, count in looks]
 
 
 def objects_to_one_holder(
-    events: list[dict], folder: Path, named: tuple[str, ...] = ("m0",), before: str = "done", at: float = 20
+    events: list[dict],
+    folder: Path,
+    named: tuple[str, ...] = ("m0",),
+    before: str = "done",
+    at: float = 20,
+    ended_at: float = 19,
 ) -> bool:
     earlier = seen(state=before) | {"start": 4, "end": 4.5}
-    listing = seen(stored_on=list(named)) | {"start": at, "end": at + 0.5}
+    listing = seen(stored_on=list(named), ended_at=ended_at * 1000) | {"start": at, "end": at + 0.5}
     return bool(breaches(durability.done_means_on_two_machines, [*events, earlier, listing], folder))
 
 
@@ -183,10 +188,9 @@ NOT_REBUILDING = {
     ],
     "both are in one rack": [CLUSTER | {"racks": {"m0": 0, "m1": 0}}, *REBUILDING[1:]],
     "it may only be reconnecting": [*on("m0", "m1"), *away("m1", start=18.5), *missing(9, 5)],
-    "a holder in reach is not named": [*on("m0", "m1", "m2"), *away("m1"), *missing(9, 5)],
+    "a holder in reach is not named": [*on("m0", "m1", "m2"), *away("m1", start=10), *missing(9, 5)],
     "no copy is said to be missing": [*on("m0", "m1"), *away("m1"), *missing(0, 0)],
-    "repair stands still": [*on("m0", "m1"), *away("m1"), *missing(9, 9)],
-    "only its return ends the lack": [*on("m0", "m1"), *away("m1"), *missing(9, 0, down_at_last=())],
+    "for a moment none was": [*on("m0", "m1"), *away("m1"), *missing(0, 9, 5, times=(8, 15, 19))],
 }
 
 
@@ -199,18 +203,30 @@ def test_a_leader_may_name_one_holder_while_the_copies_that_the_audit_took_are_r
     assert objects_to_one_holder(REBUILDING, tmp_path, named=("m2",))
 
 
-def test_a_job_has_two_holders_when_it_is_first_seen_done(tmp_path: Path) -> None:
+def test_a_job_that_is_first_seen_with_one_holder_must_have_ended_before_the_loss(tmp_path: Path) -> None:
     assert objects_to_one_holder(REBUILDING, tmp_path, before="running")
+    assert not objects_to_one_holder(REBUILDING, tmp_path, before="running", ended_at=4.9)
 
 
-def test_a_result_has_two_holders_again_within_half_a_minute_of_losing_one(tmp_path: Path) -> None:
-    def objects_at(time: float) -> bool:
-        repair = [it | {edge: it[edge] + time - 20 for edge in ("start", "end")} for it in missing(9, 5)]
-        events = [*on("m0", "m1"), *away("m1", start=10, end=99), *repair]
-        return objects_to_one_holder(events, tmp_path, at=time)
+def test_an_earlier_outage_of_the_same_holder_is_no_part_of_this_one(tmp_path: Path) -> None:
+    first = [*away("m1", start=6, end=18), *missing(0, times=(17,)), status() | {"start": 20, "end": 20}]
+    second = [*away("m1", start=36, end=99), *missing(9, 5, times=(38, 39))]
+    assert not objects_to_one_holder([*on("m0", "m1"), *first, *second], tmp_path, at=40)
 
-    assert not objects_at(38)
-    assert objects_at(42)
+
+def test_repair_may_take_long_but_not_stand_still_for_half_a_minute(tmp_path: Path) -> None:
+    def objects_to(*counts: int) -> bool:
+        events = [*on("m0", "m1"), *away("m1", end=99), *missing(*counts, times=(10, 30, 45, 65))]
+        return objects_to_one_holder(events, tmp_path, at=70)
+
+    assert not objects_to(9, 8, 7, 6)
+    assert objects_to(9, 9, 7, 6)
+    assert objects_to(9, 8, 8, 8)
+
+
+def test_a_copy_that_repair_has_made_need_not_be_named_before_its_task_ends(tmp_path: Path) -> None:
+    fetched = stock("m2", came=OBJECTS) | {"start": 12, "end": 12}
+    assert not objects_to_one_holder([*REBUILDING, fetched], tmp_path)
 
 
 @pytest.mark.parametrize("case", NOT_REBUILDING)

@@ -11,7 +11,7 @@ from .checker.history import History
 
 def job(**fields):
     usual = {"id": 1, "name": "b0-0", "state": "done", "rows": 5, "error": None, "stored_on": ["m0", "m1"]}
-    return usual | {"checkpointed_superstep": None, "resumed_from": []} | fields
+    return usual | {"checkpointed_superstep": None, "resumed_from": [], "ended_at": 0} | fields
 
 
 def seen(**fields):

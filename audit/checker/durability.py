@@ -16,12 +16,14 @@ def done_means_on_two_machines(history: History):
             when = (seen.start, seen.end)
             named = seen.job["stored_on"]
             had_two = any(it.start < seen.start and len(set(it.job["stored_on"])) >= 2 for it in done)
+            whole_at = -math.inf if had_two else seen.job["ended_at"] / 1000
             if not (
                 evidence.all_nodes_were_away(*when)
                 or evidence.result_was_gone(name, *when)
-                or (had_two and any(evidence.was_being_rebuilt_from(it, name, *when) for it in named))
+                or any(evidence.was_being_rebuilt_from(it, name, whole_at, when) for it in named)
             ):
-                yield f"{name} is done, and stored on {named} at {seen.end:.3f}"
+                faults = [[fault["kind"], *fault["machines"]] for fault in history.faults_between(*when)]
+                yield f"{name} is done, and stored on {named} at {seen.end:.3f}, during {faults}"
     for search in history.all("copies"):
         holders = _holders(history, search)
         if search["answers"] and len(holders) < 2:

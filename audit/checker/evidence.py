@@ -36,7 +36,7 @@ SPOIL_COPIES = {"rot", "mount_late"}
 SLACK_SECONDS = 1
 """How late the audit may see a pack, and the leader a return."""
 REPAIR_SECONDS = 30
-"""For how long a result may have one holder, once the audit has taken the other away."""
+"""For how long the count of missing copies may stand still while a result has one holder."""
 
 
 @dataclass
@@ -83,36 +83,39 @@ class Evidence:
         objects = [manifest["output"], manifest["ids"]] if manifest else []
         return self._excuses("results that could not be read", objects, start, end, for_good)
 
-    def was_being_rebuilt_from(self, machine: str, job: str, start: float, end: float) -> bool:
+    def was_being_rebuilt_from(self, machine: str, job: str, whole_at: float, during: Interval) -> bool:
         """Whether one machine alone had a result in reach, through no fault of the cluster.
 
-        Each part must be on its disk, and have had a copy in another rack, which the audit took away between
-        a failure timeout and `REPAIR_SECONDS` ago. No other may have had a part in reach for a timeout.
+        Each part must be on its disk, and have had a copy in another rack, which the audit took away after
+        `whole_at`, and which the leader has been replacing since. No earlier holder may still be in reach.
         """
         name = self._manifests.get(job, {}).get("output")
-        earlier = end - FAILURE_TIMEOUT
+        start, end = during
 
-        def is_long_gone(copy: Copy) -> bool:
-            return all(self._gone(name, copy, time, False) for time in [(earlier, earlier), (start, end)])
+        def gone_since(copy: Copy) -> float:
+            times = self._gone(name, copy, (-math.inf, end), False)
+            return min((time[0] for time in times if _meet(time, during)), default=math.inf)
 
-        def is_being_replaced(copy: Copy) -> bool:
-            long_ago = start - REPAIR_SECONDS
-            return is_long_gone(copy) and not self._gone(name, copy, (long_ago, long_ago), False)
+        def explains(lost: Copy, others: list[Copy]) -> bool:
+            went = gone_since(lost)
+            # A copy that repair has made is named only once the node's whole task has ended.
+            older = [copy for copy in others if copy.came < went - FAILURE_TIMEOUT and end < copy.went]
+            return (
+                self._rack(lost.machine) != self._rack(machine)
+                and whole_at <= went + SLACK_SECONDS
+                and went <= end - (0 if lost.is_destroyed and lost.went <= end else FAILURE_TIMEOUT)
+                and all(gone_since(copy) <= end for copy in older)
+                and self._was_being_replaced(lost.machine, went, start)
+            )
 
         def is_explained(copies: list[Copy]) -> bool:
             own = [copy for copy in copies if copy.machine == machine]
             others = [copy for copy in copies if copy.machine != machine]
-            lasting = [copy for copy in others if copy.came < start - FAILURE_TIMEOUT and end < copy.went]
-            return (
-                any(copy.stored_at <= end and start <= copy.went for copy in own)
-                and any(
-                    is_being_replaced(it) and self._rack(it.machine) != self._rack(machine) for it in others
-                )
-                and all(map(is_long_gone, lasting))
-            )
+            has_it = any(copy.stored_at <= end and start <= copy.went for copy in own)
+            return has_it and any(explains(lost, others) for lost in others)
 
         parts = self._copies.get(name, {}).values()
-        was_so = bool(parts) and all(map(is_explained, parts)) and self._repair_advanced(start, end)
+        was_so = bool(parts) and all(map(is_explained, parts))
         self.excused["results that were being rebuilt"] += was_so
         return was_so
 
@@ -186,14 +189,16 @@ class Evidence:
         self.excused["commands that found no coordinator"] += was_so
         return was_so
 
-    def _repair_advanced(self, start: float, end: float) -> bool:
-        """Whether the count of missing copies fell at about this time, and not because a machine returned."""
-        about = (start - FAILURE_TIMEOUT, end + FAILURE_TIMEOUT)
-        looks = [status for status in self._statuses if _meet(_span(status), about)]
-        return any(
-            one["down"] == later["down"] and one["under_replicated"] > later["under_replicated"]
-            for one, later in pairwise(looks)
-        )
+    def _was_being_replaced(self, machine: str, start: float, end: float) -> bool:
+        """Whether copies were said to be missing whenever it was down, and their count kept falling."""
+        looks = [it for it in self._statuses if start < it["start"] and it["end"] < end]
+        counts = [(look["end"], look["under_replicated"]) for look in looks if machine in look["down"]]
+        if not counts:
+            return True
+        falls = [time for (_, before), (time, count) in pairwise(counts) if count < before]
+        steps = pairwise([counts[0][0], *falls, counts[-1][0]])
+        has_stood_still = any(later - time > REPAIR_SECONDS for time, later in steps)
+        return all(count for _, count in counts) and not has_stood_still
 
     def _rack(self, machine: str) -> int | str:
         """A machine that has no label is a rack of its own."""
