@@ -2,7 +2,7 @@
 
 import pytest
 
-from .rigs import ENDLESS, SCRATCH, Cluster, ext4, frozen, run, wait_for
+from .rigs import ENDLESS, SCRATCH, Cluster, ext4, frozen, run, until, wait_for
 from .test_most_disks_hang_and_count import is_hung
 
 
@@ -23,8 +23,9 @@ def test_a_result_on_frozen_disks_can_still_be_read_under_a_new_leader() -> None
     cluster.run("submit", "g", cluster.batch(ENDLESS), "--checkpoint-every", 200)
 
     with frozen(disk):
-        if not wait_for(lambda: all(map(is_hung, cluster.nodes())), 80):
-            return
+        # No disk gets the stamp of this write, and the next leader inherits it.
+        cluster.start("submit", "g", cluster.batch({"name": "later", "algorithm": "cc"}))
+        until("both disks to be found hung", lambda: all(map(is_hung, cluster.nodes())), seconds=80)
         cluster.restart_coordinator()
         download = ["result", job, "--out", SCRATCH / "out"]
         is_read = wait_for(lambda: cluster.attempt(*download, seconds=15).returncode == 0, 25)

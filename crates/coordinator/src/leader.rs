@@ -34,7 +34,7 @@ use crate::Config;
 use crate::cluster::{Access, Cluster};
 use crate::context::Effects;
 use crate::fingerprint::Fingerprint;
-use crate::history::{Commit, Content, Part, Pending, Release, Scope};
+use crate::history::{Commit, Condition, Content, Part, Pending, Release, Scope};
 use crate::ids::SessionId;
 use crate::scheduler::Scheduler;
 use crate::view::View;
@@ -148,11 +148,15 @@ impl Leadership {
         let failure_timeout = config.failure_timeout;
         // A store that has gone back may give one process the same term twice.
         let term_id = Fingerprint::of(&(config.seed, term.0, now)).as_str()[..16].to_owned();
-        let cluster = workers.blocking(move || Cluster::restore(config, term, &contents, now)).await;
-        let cluster = cluster.map_err(|reason| ErrorKind::Invalid.because(reason))?;
+        let restore = move || {
+            let cluster = Cluster::restore(config, term, &contents, now);
+            cluster.map(|cluster| (Pending::new(cluster.history(), &contents), cluster))
+        };
+        let restored = workers.blocking(restore).await;
+        let (unacknowledged, cluster) = restored.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let took_over = (started + now, cluster.view().cx.first_moment());
         let state = Mutex::new(State {
-            pending: Pending::new(cluster.history()),
+            pending: unacknowledged,
             cluster,
             outboxes: BTreeMap::new(),
             release: Release::default(),
@@ -194,12 +198,12 @@ impl Leadership {
         let acknowledged = state.cluster.history().acknowledged();
         state.cluster.review_touch();
         let outcome = event(&mut state.cluster);
-        let Effects { changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
+        let Effects { mut changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
         *self.not_lost.lock() = state.cluster.check_not_lost();
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
-            state.pending.note(&changes, state.cluster.history());
+            state.pending.note(&mut changes, state.cluster.history());
             let stamp = state.cluster.view().tables.root.latest_stamp();
             let commit = Commit { stamp, visible: state.cluster.history().visible(), orders: after_commit };
             // The receiver is gone only once the term is over.
@@ -279,13 +283,13 @@ impl Leadership {
         }
         // Nodes that only wait for the store are not down, and the answer must wait for the store anyway.
         drop(self.greetings.write().await);
-        let (outcome, stamp) = {
+        let (outcome, condition) = {
             let mut state = self.state.lock();
             let outcome = self.act_on(&mut state, |cluster| cluster.check(access).map(|()| request(cluster)));
             let history = state.cluster.history();
             self.has_answered.fetch_or(outcome.is_ok() && history.is_sound(), Relaxed);
             let scope = if let Ok(Ok(answer)) = &outcome { scope_of(answer) } else { Scope::Everything };
-            (outcome, state.pending.stamp_for(scope, history))
+            (outcome, state.pending.condition_for(scope, history))
         };
         self.confirm_lead().await?;
         if access == Access::Status {
@@ -293,14 +297,14 @@ impl Leadership {
         }
         self.check_history()?;
         let outcome = outcome?;
-        self.await_acknowledgement(stamp).await?;
+        self.await_acknowledgement(condition).await?;
         outcome
     }
 
     /// Waits until a majority of the voters has written down a stamp that has been committed. It fails once too few are up for that.
-    async fn await_acknowledgement(&self, stamp: Option<RunId>) -> Result<()> {
+    async fn await_acknowledgement(&self, condition: Condition) -> Result<()> {
         while let acknowledgement = self.acknowledgement.notified()
-            && self.state.lock().cluster.history().acknowledged() < stamp
+            && !condition.holds(self.state.lock().cluster.history())
         {
             if timeout(TICK, acknowledgement).await.is_err() {
                 self.check_term()?;

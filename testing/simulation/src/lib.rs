@@ -87,4 +87,7 @@ pub use sickness::{
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
-pub use voters::{half_is_lost, keepers_boot_last, minority_boots_first, most_are_lost_during_a_write};
+pub use voters::{
+    half_is_lost, keepers_boot_last, leader_changes_while_a_write_waits, minority_boots_first,
+    most_are_lost_during_a_write,
+};

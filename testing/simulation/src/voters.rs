@@ -5,6 +5,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use phantom_api::{JobId, Service};
 use phantom_storage::Disk;
+use phantom_storage::disk::Fault;
 use rand::Rng;
 use rand::seq::SliceRandom;
 
@@ -104,6 +105,26 @@ pub fn most_are_lost_during_a_write(seed: u64, removes: bool) -> Result<[bool; 4
     let mut client = with_a_result(seed, 5, |_| {})?;
     client.wait(Duration::from_secs(1))?;
     (0..3).for_each(|host| client.world.cut_power(host));
+    begin_to_write(&mut client, removes)?;
+    client.wait(3 * FAILURE_TIMEOUT)?;
+    what_is_shown(&mut client)
+}
+
+/// The same, but no disk takes writes instead, and then the leader is restarted.
+pub fn leader_changes_while_a_write_waits(seed: u64, removes: bool) -> Result<[bool; 4]> {
+    let machines = 2 + seed as usize % 3;
+    let mut client = with_a_result(seed, machines, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    (0..machines).for_each(|node| _ = client.world.disks[node].set_fault(Some(Fault::ReadOnly)));
+    begin_to_write(&mut client, removes)?;
+    client.wait(Duration::from_secs(60))?;
+    client.world.kill(client.preferred);
+    client.world.start(client.preferred);
+    client.wait(Duration::from_secs(60))?;
+    what_is_shown(&mut client)
+}
+
+fn begin_to_write(client: &mut Client, removes: bool) -> Result<()> {
     begin_to_submit(&client.world, "later")?;
     if removes {
         client.call(|service| async move {
@@ -112,7 +133,10 @@ pub fn most_are_lost_during_a_write(seed: u64, removes: bool) -> Result<[bool; 4
             Ok(())
         })??;
     }
-    client.wait(3 * FAILURE_TIMEOUT)?;
+    Ok(())
+}
+
+fn what_is_shown(client: &mut Client) -> Result<[bool; 4]> {
     let shown = client.call(|service| async move {
         service.status().await?;
         let errors = [

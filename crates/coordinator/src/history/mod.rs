@@ -42,7 +42,7 @@ use phantom_protocol::{Order, RunId};
 use tracing::{info, warn};
 
 pub use self::keepers::{Content, Part};
-pub use self::pending::{Pending, Scope};
+pub use self::pending::{Condition, Pending, Scope};
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};

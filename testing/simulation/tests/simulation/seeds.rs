@@ -10,10 +10,10 @@ use phantom_simulation::{
     crash_during_load, crash_during_split_jobs, dependent_storm, every_keeper_hangs,
     failover_beside_a_hung_keeper, grouped_storm, half_is_lost, keeper_names_a_write_that_it_cannot_give,
     keepers_boot_last, keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks,
-    loss_when_cramped, minority_boots_first, most_are_lost_during_a_write, night_storm,
-    node_that_missed_a_batch_boots_first, nodes_boot_late, only_witness_is_away,
-    only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved, slow_nodes_during,
-    sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
+    leader_changes_while_a_write_waits, loss_when_cramped, minority_boots_first,
+    most_are_lost_during_a_write, night_storm, node_that_missed_a_batch_boots_first, nodes_boot_late,
+    only_witness_is_away, only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved,
+    slow_nodes_during, sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
     store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
     store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
@@ -217,6 +217,14 @@ fn no_coordinator_gives_up_on_a_forgotten_batch_while_its_keepers_have_yet_to_bo
     (0..12).into_par_iter().for_each(|seed| {
         let names = keepers_boot_last(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         assert_eq!(names, ["job", "forgotten", "later"], "seed {seed}");
+    });
+}
+
+#[test]
+fn a_write_that_waits_hides_nothing_else_under_the_next_leader() {
+    (0..6).into_par_iter().for_each(|seed| {
+        assert_eq!(leader_changes_while_a_write_waits(seed, false).unwrap(), [true, true, false, false]);
+        assert_eq!(leader_changes_while_a_write_waits(seed, true).unwrap(), [true, false, false, false]);
     });
 }
 
