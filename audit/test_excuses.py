@@ -357,14 +357,16 @@ def test_a_search_that_finds_one_copy_asks_again_wherever_a_disk_has_another(tmp
 
 
 def test_groups_are_counted_in_the_timeline_whatever_the_report_says(tmp_path):
-    def objections(*times):
+    def objections(*times, absences=()):
         spans = [{"work": "cc", "start": start, "end": end, "attempts": 1} for start, end in times]
         report = {"groups": 1, "timeline": {"groups": [{"spans": [span]} for span in spans]}}
         events = [event("submit", key="b0", reply=None), event("night", key="b0", asked=1, report=report)]
-        return breaches(groups.no_more_groups_than_were_asked_for, events, tmp_path)
+        return breaches(groups.no_more_groups_than_were_asked_for, [*events, *absences], tmp_path)
 
     assert not objections((0, 2), (2, 4))
     assert objections((0, 2), (1, 4))
+    assert not objections((0, 20), (10, 40), absences=away("m1", start=8, end=8.2))
+    assert objections((10, 30), (20, 40), absences=away("m1", start=5, end=5.2))
 
 
 def write_pack(file, run=300):

@@ -57,6 +57,8 @@ def _changes_of_nodes(history: History) -> list[tuple[float, float]]:
         if any(before.get(field) != after.get(field) for field in fields)
     ]
     faults = [fault for fault in history.faults + history.changes if fault["machines"]]
+    # A fault may stop nodes many times, each too briefly for any `status`. A backup stops them too.
+    faults += [away for away in history.all("away") if away["role"] == "node"]
     struck = [(fault["start"], min(fault["end"], fault["start"] + EVICTION_SECONDS)) for fault in faults]
     return seen + struck + [(fault["end"], fault["end"] + 1) for fault in faults]
 

@@ -1,11 +1,15 @@
 """Faults of disks: they fill up, hang, go read-only, are away for a while, rot, or come back empty or old."""
 
+import os
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from random import Random
 
 from ..client import until
 from ..present import present
 from ..testbed import network
+from ..testbed.process import await_standstill
 from .fault import Target, together
 from .processes import killed, paused
 
@@ -91,21 +95,25 @@ def restore_old_disk(target: Target):
 @contextmanager
 def rot(target: Target):
     """Flips bits under running nodes. The disk is then replaced, as nothing says when all are found."""
-    files = [path for path in target.machine.disk.path.rglob("*") if path.is_file()]
+    # Unlike `rglob`, this bears with a folder that goes meanwhile.
+    files = [Path(folder, name) for folder, _, names in os.walk(target.machine.disk.path) for name in names]
     target.machine.take_stock()
-    for file in files:
-        try:
-            with open(file, "r+b") as opened:
-                for _ in range(4):
-                    opened.seek(offset := target.random.randrange(file.stat().st_size))
-                    byte = opened.read(1)[0]
-                    opened.seek(offset)
-                    opened.write(bytes([byte ^ 1 << target.random.randrange(8)]))
-        except (FileNotFoundError, ValueError):
-            continue  # It has been deleted since, or is empty.
+    _flip_bits(list(filter(Path.is_file, files)), target.random)
     yield
     with killed(target.machine.nodes):
         target.machine.destroy_copies()
+
+
+def _flip_bits(files: list[Path], random: Random) -> None:
+    """Four in each file. Its node may meanwhile delete it, replace it or cut it short."""
+    for file in files:
+        with suppress(FileNotFoundError), open(file, "r+b", buffering=0) as opened:
+            size = opened.seek(0, os.SEEK_END)
+            for _ in range(4 if size else 0):
+                opened.seek(offset := random.randrange(size))
+                if byte := opened.read(1):
+                    opened.seek(offset)
+                    opened.write(bytes([byte[0] ^ 1 << random.randrange(8)]))
 
 
 @contextmanager
@@ -120,6 +128,7 @@ def old_catalogue(target: Target):
             network.shell(f"cd '{head.system.path}'; {script}")
 
     with paused(members):
+        await_standstill(members)
         on_heads("cp -a etcd old")
     target.workload.witness()
     with killed(members + coordinators):

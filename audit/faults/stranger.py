@@ -140,6 +140,8 @@ class _Siege:
                 hangups.unregister(descriptor)
                 held.pop(descriptor).close()
             for _ in range(min(count - len(held), 300)):
+                if self._lifted.is_set():
+                    break
                 try:
                     connection = opener(address)
                 except OSError:

@@ -40,8 +40,8 @@ RESEND = Edit(
 APPLY_REPEATS = [
     Edit(
         "crates/transport",
-        "if header.number < $inflow.$next {",
-        """let repeated = header.number < $inflow.$next;
+        "if $sequence < $inflow.next_sequence {",
+        """let repeated = $sequence < $inflow.next_sequence;
         if repeated && header.superstep < self.hops.superstep {""",
     ),
     Edit(

@@ -6,12 +6,11 @@ from contextlib import ExitStack, contextmanager
 from functools import partial
 from pathlib import Path
 
-from ..client import until
 from ..record import Record
 from . import network
 from .clock import Clock
 from .disk import BlockDisk, MemoryDisk, sync
-from .process import Process
+from .process import Process, await_standstill
 from .stock import Shard, Stock
 
 
@@ -114,8 +113,8 @@ class Machine:
         self.system.empty()
 
     def back_up(self):
-        """It must have been paused or killed. `cp` fails if a file goes after its folder was listed."""
-        until(f"{self.name} to stand still", lambda: all(each.is_still() for each in self.processes))
+        """It must have been paused or killed."""
+        await_standstill(self.processes)
         self._backup.empty()
         network.shell(f"cd '{self._backup.path}'; cp -a ../disk ../system .; rm -rf system/etcd")
 

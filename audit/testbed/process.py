@@ -12,6 +12,7 @@ import time
 from contextlib import contextmanager
 from pathlib import Path
 
+from ..client import until
 from ..record import Record
 from . import network
 
@@ -149,3 +150,9 @@ class Process:
 
     def _write(self, event: str, **fields):
         self.record.write(event, role=self.role, process=self.name, machine=self.machine, **fields)
+
+
+def await_standstill(processes: list[Process]) -> None:
+    """They must have been paused or killed. `cp` fails if a file goes after its folder was listed."""
+    for process in processes:
+        until(f"{process.name} to stand still", process.is_still)
