@@ -47,9 +47,11 @@ class Lake:
         folder.mkdir()
         (folder / "s3.json").write_text(json.dumps({"identities": identities}))
         flags = "-ip=127.0.0.1 -master.volumeSizeLimitMB=64 -volume.max=32 -volume.minFreeSpace=0 -s3"
-        sockets = "-filer.localSocket=filer.sock -s3.localSocket=s3.sock"
-        command = f"weed server -dir=. -master.peers=none {flags} {sockets} -s3.config=s3.json"
-        subprocess.Popen(command.split(), cwd=folder, stderr=(folder / "log").open("w"))
+        # Its parts call each other through sockets in /tmp, where they would meet any other server's.
+        alone = 'cp "$(command -v weed)" . && mount -t tmpfs none /tmp'
+        command = f"{alone} && exec ./weed server -dir=. -master.peers=none {flags} -s3.config=s3.json"
+        log = (folder / "log").open("w")
+        subprocess.Popen(["unshare", "--mount", "sh", "-c", command], cwd=folder, stderr=log)
         use_profile("admin")
         self.s3 = boto3.Session().client("s3")
         until("the server", self.create)
@@ -76,7 +78,6 @@ class Lake:
 @pytest.mark.slow
 @pytest.mark.needs("weed")
 def test_a_night_on_a_real_server() -> None:
-    # Two servers at once would share their sockets in /tmp.
     lake = Lake()
     check_partitions_and_results(lake)
     check_tables_with_logs()
