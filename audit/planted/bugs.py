@@ -44,15 +44,15 @@ APPLY_REPEATS = [
         """let repeated = $sequence < $inflow.next_sequence;
         if repeated && header.superstep < self.hops.superstep {""",
     ),
+    Edit("crates/transport", "inflow.next_sequence += 1;", "inflow.next_sequence += u64::from(!repeated);"),
     Edit(
         "crates/transport",
-        "$inflow.$next += 1; let $batches = wire::$PARSE;",
-        """$inflow.$next += u64::from(!repeated);
-        let $batches = wire::$PARSE;
-        if repeated {
+        "self.state_of(header.superstep)?.store($hop, $bundle, $batches);",
+        """if repeated {
             let state = self.state_of(header.superstep)?;
             state.handed_out = state.handed_out.wrapping_sub($batches.len());
-        }""",
+        }
+        $0""",
     ),
     # That count can dip below zero for a moment, which a debug build would take for an overflow.
     Edit("crates/transport", "handed_out + $inbox.len()", "handed_out.wrapping_add($inbox.len())"),
