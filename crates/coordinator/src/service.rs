@@ -154,7 +154,9 @@ impl Coordinator {
             let take =
                 |cluster: &mut Cluster| cluster.take_load(request, planned, mirroring.unwrap_or_default());
             if let Some(graph) = leadership.ask(take).await? {
-                return Ok(Load::Done { graph });
+                let status = |view: View| snapshots::repeat_status(view, graph.clone());
+                leadership.wait(patience, |view| matches!(status(view), Load::Done { .. })).await;
+                return leadership.query(|view, _| Ok(status(view))).await;
             }
         }
         let is_loading =

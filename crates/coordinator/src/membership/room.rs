@@ -13,9 +13,16 @@ use crate::tables::records::Record;
 const RECORDED_AT_ONCE: usize = 16;
 
 impl Roster {
-    /// The room on each node's disk, as it last said.
+    /// The room on each disk, by the least that its nodes which are up last said.
     pub fn disk_room(&self) -> DiskRoom {
-        DiskRoom::new(self.iter().filter_map(|(id, node)| Some((id, node.free_space.as_ref()?.1.bytes))))
+        let mut disks = BTreeMap::new();
+        for (id, node) in self.iter().filter(|(_, node)| node.session.is_some()) {
+            let Some((host, free)) = &node.free_space else { continue };
+            let (nodes, bytes) = disks.entry((host, free.device)).or_insert((Vec::new(), u64::MAX));
+            nodes.push(id);
+            *bytes = free.bytes.min(*bytes);
+        }
+        DiskRoom::new(disks.into_values())
     }
 
     /// The room on the disks that take copies, if half of their nodes have said, and more than one of several.

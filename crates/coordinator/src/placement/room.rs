@@ -5,22 +5,33 @@ use std::collections::BTreeMap;
 use super::Ring;
 use crate::ids::NodeId;
 
-/// The bytes that each node's disk has free, less those of the copies that it has been given. One that has not said has room.
+/// The bytes that each disk has free, less those of the copies that its nodes have been given. A node that has not said has room.
 #[derive(Default)]
-pub struct DiskRoom(BTreeMap<NodeId, u64>);
+pub struct DiskRoom {
+    /// An index into `free`.
+    disk_of: BTreeMap<NodeId, usize>,
+    free: Vec<u64>,
+}
 
 impl DiskRoom {
-    /// A quarter of what is free is left for results and checkpoints, whose sizes are not known.
-    pub fn new(free: impl IntoIterator<Item = (NodeId, u64)>) -> Self {
-        Self(free.into_iter().map(|(node, bytes)| (node, bytes - bytes / 4)).collect())
+    /// Takes each disk's nodes and free bytes. A quarter of those is left for results and checkpoints, whose sizes are not known.
+    pub fn new(disks: impl IntoIterator<Item = (Vec<NodeId>, u64)>) -> Self {
+        let mut room = Self::default();
+        for (disk, (nodes, bytes)) in disks.into_iter().enumerate() {
+            room.disk_of.extend(nodes.into_iter().map(|node| (node, disk)));
+            room.free.push(bytes - bytes / 4);
+        }
+        room
     }
 
     pub(super) fn fits(&self, node: NodeId, bytes: u64) -> bool {
-        self.0.get(&node).is_none_or(|&free| bytes <= free)
+        self.disk_of.get(&node).is_none_or(|&disk| bytes <= self.free[disk])
     }
 
     pub(super) fn take(&mut self, node: NodeId, bytes: u64) {
-        self.0.entry(node).and_modify(|free| *free = free.saturating_sub(bytes));
+        if let Some(&disk) = self.disk_of.get(&node) {
+            self.free[disk] = self.free[disk].saturating_sub(bytes);
+        }
     }
 
     /// Where a copy may go whose `other` is at this position: on the `preferred` positions that have room, or else on any

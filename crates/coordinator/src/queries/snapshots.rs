@@ -139,13 +139,28 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         return Err(failure.error.clone());
     }
     if let Some(outcome) = view.outcome_of(request.ticket.as_ref()) {
-        return made_by(view, &request.load, outcome).map(|graph| Some(api::Load::Done { graph }));
+        return made_by(view, &request.load, outcome).map(|graph| Some(repeat_status(view, graph)));
     }
     view.check_is_new(request.ticket.as_ref())?;
     if repeatable(view, name, user.as_deref()).is_none() && !interrupted::keeps_its_name(view, request) {
         check_may_take_name(view, name, user.as_deref(), None)?;
     }
     Ok(None)
+}
+
+/// How far a load is that repeats a snapshot. Like any other, it is done only when that is on two machines.
+pub fn repeat_status(view: View, graph: Graph) -> api::Load {
+    let View { replication, members, .. } = view;
+    let lacks_a_copy = |id| {
+        let mut objects = replication.objects_of(id).filter(|&object| replication.lists(object));
+        view.presence_of(id) == Presence::Here
+            && objects.any(|object| !replication.is_durable(object, members))
+    };
+    if view.tables.snapshots.named(&graph.name).is_ok_and(|snapshot| lacks_a_copy(snapshot.id())) {
+        let reason = "the snapshot is there, and the load waits until all of it is on two machines again";
+        return api::Load::Loading { progress: 1.0, waiting: Some(reason.into()) };
+    }
+    api::Load::Done { graph }
 }
 
 /// The load that the request with this key began, or follows.

@@ -49,6 +49,20 @@ fn the_same_load_succeeds_without_work_under_any_leader_and_another_is_refused()
 }
 
 #[test]
+fn a_repeat_is_done_only_once_the_snapshot_is_on_two_machines_again() {
+    let mut rig = Rig::new(2, None);
+    let graph = rig.ask_for_load(&of_g("second")).unwrap().unwrap();
+    let status = |rig: &Rig| crate::queries::snapshots::repeat_status(rig.cluster.view(), graph.clone());
+    assert!(matches!(status(&rig), api::Load::Done { .. }));
+    rig.kill(1);
+    rig.wait(10);
+    assert!(matches!(status(&rig), api::Load::Loading { waiting: Some(_), .. }));
+    rig.start(1);
+    rig.wait(1);
+    assert!(matches!(status(&rig), api::Load::Done { .. }));
+}
+
+#[test]
 fn a_lost_snapshot_is_loaded_afresh() {
     let mut rig = Rig::new(4, None);
     rig.kill(0);

@@ -177,3 +177,25 @@ fn a_lost_machines_copies_are_rebuilt_on_the_disks_that_have_room_for_them() {
         assert_eq!(rig.cluster.status().under_replicated, 0);
     }
 }
+
+#[test]
+fn nodes_that_share_a_disk_share_its_room() {
+    let copies_on_small_disks = |devices: [u64; 3]| {
+        let mut rig = Rig::new(5, None);
+        rig.describe = |node, hello| hello.address = format!("host:{node}").into();
+        rig.hand_over();
+        for node in 0..5 {
+            let (device, bytes) = devices.get(node).map_or((9, 1 << 30), |&device| (device, 400));
+            let free_space = Some(phantom_storage::FreeSpace { device, bytes });
+            rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+        }
+        let members = &rig.cluster.members;
+        let nodes = members.ring().nodes();
+        let held = vec![vec![nodes[4]]; 12];
+        let mut room = members.roster().disk_room();
+        let replicas = crate::placement::replicas_within(&held, members.ring(), 2, 100, &mut room);
+        replicas.iter().flatten().filter(|node| nodes[..3].contains(node)).count()
+    };
+    assert!(copies_on_small_disks([0, 1, 2]) > 3);
+    assert_eq!(copies_on_small_disks([0, 0, 0]), 3);
+}
