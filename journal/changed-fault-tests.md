@@ -154,7 +154,7 @@ The last four rows are reproductions that no longer reach their case. Each is co
 | `rerun_reply_lost` | Its set-up submits while every node is paused | **Looser.** `a_repeated_rerun_succeeds…` covers only the leader. Lose a reply to `rerun --batch`, and check exit 0 and that both jobs are done |
 | `lost_machine_fills_disks_in_turn`, `restarts_pile_vertex_table_on_one_disk` | Their set-ups wait for a new cluster of one node to be whole | **Looser.** The tests of placement have tighter bounds, but both bugs were in its caller, and no disk there has a size. Measure each node's bytes in a cluster after a loss at 72% full, a rolling restart and growth |
 
-Two of these have been tightened since: `test_most_disks_hang_and_count.py` demands that its job starts while the disks hang, and `a_later_night_replaces…` that the download is gone.
+Three of these have been tightened since: `test_rerun_reply_lost.py` loses a reply to `rerun --batch`, `test_most_disks_hang_and_count.py` demands that its job starts while the disks hang, and `a_later_night_replaces…` that the download is gone.
 
 ## Since 6d508b1b
 
@@ -166,15 +166,15 @@ The simulation's client makes more calls, so a seed no longer takes its old cour
 | test | what was lost | mend |
 |---|---|---|
 | `lost_catalogue`: `a_node_that_was_lost_with_the_catalogue…` | A blank catalogue with one blank node refused reads after 10 s, and after a restart. It must now take writes by then, and the refusal is checked only at the first instant. So neither replacement shows [a restart during a recovery](bugs/restart-makes-blank-catalogue-sound.md), whose record names the test that has gone | Done: the refusal is checked at each second of the wait, with a restart within it, and the record has the cost |
-| `test_rotten_tail_is_never_mended.py`, now the simulation's `tail_rots` | The scrub has 60 s, where it had 30. The later job need only be listed, where its result was read | Wait 30 s, and read the result |
-| the simulation's `rack_storm`, and `rack_lost_for_good` with four racks | A rack that boots late replaces the old start, in which all had joined before the load. In `rack_storm` a fault can also be spent on the rack that is still off | Run the same seeds with both starts |
+| `test_rotten_tail_is_never_mended.py`, now the simulation's `tail_rots` | The scrub has 60 s, where it had 30. The later job need only be listed, where its result was read | It waits 30 s again. The result is still not read |
+| the simulation's `rack_storm`, and `rack_lost_for_good` with four racks | A rack that boots late replaces the old start, in which all had joined before the load. In `rack_storm` a fault can also be spent on the rack that is still off | Done: the same seeds run with both starts |
 | `test_slow_etcd_link_leaves_no_leader.py`, now `slow_link.rs` | It shows the slow read, on a slower link. But no coordinator takes over, and a write that fails is tried again until the deadline | Have a standby replace a dead leader over that link, and bound the failed writes |
-| `test_neighbours_overrun_shuts_everyone_out.py`, now in `budget.rs` and `waits` | One test sets its own promises, and the other has pretended nodes. Both would pass if no node called `hold_to_grant` | Restore it without its mark |
+| `test_neighbours_overrun_shuts_everyone_out.py`, now in `budget.rs` and `waits` | One test sets its own promises, and the other has pretended nodes. Both would pass if no node called `hold_to_grant` | Done: it is back, without its mark |
 | the simulation's `garbage` | Any tail or base of 256 KiB passes for a used reserve. A torn tail excuses two files, one for the restart and one as rot | Count the reserves and the rot that the faults caused, and each file once |
 | `test_new_hosts_take_absent_names.py`, now in `racks` | The old test took a waiting job's `error` for a failure. The new one checks only the choice of a name, and has no job | Let both new nodes join, and check that the job waits and then ends when the old ones return |
-| `test_short_search_waits_for_layout.py`, now in `waits` | The limit is tighter, but the search names its source, where it had `sources_where` | Try both |
+| `test_short_search_waits_for_layout.py`, now in `waits` | The limit is tighter, but the search names its source, where it had `sources_where` | Done: it tries both |
 | the audit's `results_in` | It passes over anything under `.awaited-`, whatever that holds. A `submit` that succeeds must still leave none | Pass over only empty files |
-| `tests/browser/test_reruns.py` | It also checks the batch. But its limit of 20 s is now 10 s plus the time that the calls took, which on a slow host can admit the pause | Bound the wait by the time that was measured before the pause and after it |
+| `tests/browser/test_reruns.py` | It also checks the batch. But its limit of 20 s is now 10 s plus the time that the calls took, which on a slow host can admit the pause | Done: the bound is the time before the pause and after it, and a second for rounding |
 | `a_rank_takes_few_bits_on_the_wire` | 19 bits, where it allowed 18. It has no fault | None: it is [the cost of a certain bound](bugs/random-rounding-misses-tolerance.md) |
 
 ### No looser, but able to pass without showing the fix
@@ -183,8 +183,8 @@ These were written as expected failures, and have lost their marks.
 
 | test | how it can pass | mend |
 |---|---|---|
-| `test_growing_table_fails_waiting_batch.py` | It asserts nothing if the load fails or takes over 70 s | Demand that the load succeeds and the job is done |
-| the five tests of slow links that use `trouble` | A command that has not ended 140 s after the test's start passes, so a silent hang does | Demand exit 0, or that bytes still move |
+| `test_growing_table_fails_waiting_batch.py` | It asserts nothing if the load fails or takes over 70 s | Done: the load must succeed and the job be done |
+| the five tests of slow links that use `trouble` | A command that has not ended 140 s after the test's start passes, so a silent hang does | Done: it must exit with 0, or bytes must still move |
 | `test_replaced_coordinator_still_answers.py` | It is stricter, since the revocation must succeed and the first try be refused. But 5 s without an answer count as a refusal | Allow longer, and demand a positive exit code |
 
 ### As strict, or stricter

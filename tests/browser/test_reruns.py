@@ -26,7 +26,7 @@ def test_the_time_before_a_rerun_is_neither_waited_nor_taken(browse: Callable[..
         job.rerun()
         job.cancel()
         # The page rounds.
-        limit = time.time() - start - PAUSE / 2
+        limit = time.time() - start - PAUSE + 1
         page = browse(cluster, cluster.dashboard(job))
         assert seconds(page.locator("dt:text-is('Waited') + dd").inner_text()) < limit
         page.evaluate("location.hash = 'batch=1'")

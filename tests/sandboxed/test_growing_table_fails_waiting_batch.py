@@ -4,7 +4,7 @@ import numpy as np
 import pyarrow as pa
 from deltalake import write_deltalake
 
-from .rigs import SCRATCH, Cluster, until, wait_for
+from .rigs import SCRATCH, Cluster, until
 
 TABLE = SCRATCH / "table"
 
@@ -26,8 +26,8 @@ def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> N
     cluster.kill(coordinator)
     cluster.revive(coordinator)
 
-    if wait_for(lambda: load.poll() is not None, 70) and load.returncode == 0:
-        job = cluster.job("parts")
-        assert job["state"] != "failed", f"the load succeeded, and its batch failed: {job['error']}"
-        versions = cluster.json("graphs")[0]["source"]["versions"]
-        assert versions == {str(TABLE): 0}, f"the load began at version 0, and has read {versions}"
+    assert load.wait() == 0, "the load has failed"
+    job = until("the job to end", lambda: cluster.ended("parts"), 90)
+    assert job["state"] == "done", f"the load succeeded, and its batch failed: {job['error']}"
+    versions = cluster.json("graphs")[0]["source"]["versions"]
+    assert versions == {str(TABLE): 0}, f"the load began at version 0, and has read {versions}"

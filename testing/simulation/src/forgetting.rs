@@ -16,7 +16,7 @@ use crate::history::{begin_to_submit, go_back, names_of_jobs, submit, with_a_res
 use crate::store::Backend;
 use crate::world::{FAILURE_TIMEOUT, Role};
 
-/// Flips a bit in the only tail that is apart from the embedded store. A minute later a batch is taken, and the store's machine is
+/// Flips a bit in the only tail that is apart from the embedded store. After 30 s a batch is taken, and the store's machine is
 /// lost. Returns the jobs that are there in the end.
 pub fn tail_rots(seed: u64) -> Result<Vec<String>> {
     let mut client = with_embedded_store(seed, 2)?;
@@ -25,7 +25,7 @@ pub fn tail_rots(seed: u64) -> Result<Vec<String>> {
     let mut byte = [0];
     tail.read_at(offset, &mut byte)?;
     tail.write_at(offset, &[byte[0] ^ 1])?;
-    client.wait(Duration::from_secs(60))?;
+    client.wait(Duration::from_secs(30))?;
     submit(&mut client, "later")?;
     client.world.disks[NEIGHBOUR] = MemoryDisk::default();
     go_back(&mut client.world, Memory::default());

@@ -23,9 +23,9 @@ use crate::world::{Shape, Site, World};
 
 /// Racks are killed, lose power or are cut off, for up to three minutes and often two at once. Spot machines are taken
 /// away and replaced. No job may fail.
-pub fn rack_storm(seed: u64) -> Result<Tally> {
+pub fn rack_storm(seed: u64, one_boots_late: bool) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let mut workload = begin(random, false)?;
+    let mut workload = begin(random, false, one_boots_late)?;
     while !workload.client.adversary.is_finished() {
         run_batch(&mut workload, random)?;
         workload.client.wait(Duration::from_millis(pick(random, [0, 0, 20_000])))?;
@@ -35,9 +35,9 @@ pub fn rack_storm(seed: u64) -> Result<Tally> {
 
 /// One rack of three or four is lost for good in the middle of a batch. At no time may anything that has been acknowledged
 /// be in one rack only, and the others must make up for it unaided.
-pub fn rack_lost_for_good(seed: u64) -> Result<Tally> {
+pub fn rack_lost_for_good(seed: u64, one_boots_late: bool) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let mut workload = begin(random, true)?;
+    let mut workload = begin(random, true, one_boots_late)?;
     workload.client.world.must_span_racks = true;
     workload.client.world.notices_every_loss = true;
     while !workload.client.adversary.is_finished() {
@@ -68,7 +68,7 @@ pub fn spec() -> Spec {
     Spec::new(Model::Payments, 2000)
 }
 
-fn begin(random: &mut SmallRng, is_for_good: bool) -> Result<Workload> {
+fn begin(random: &mut SmallRng, is_for_good: bool, one_boots_late: bool) -> Result<Workload> {
     let racks = random.random_range(if is_for_good { 3..=4 } else { 2..=4 });
     let mut sites = Vec::new();
     for rack in 0..racks {
@@ -91,7 +91,7 @@ fn begin(random: &mut SmallRng, is_for_good: bool) -> Result<Workload> {
     let faults_left = if is_for_good { 1 } else { random.random_range(1..=5) };
     let mut undos = Vec::new();
     // One rack boots during the load or after it, if two others are sure to be up or need not be.
-    if !is_for_good || racks > 3 {
+    if one_boots_late && (!is_for_good || racks > 3) {
         let late = world.hosts_that_fail_with(0);
         let boots_at = Duration::from_millis(random.random_range(0..10_000));
         undos.push((boots_at, stop(&mut world, late, World::kill)));

@@ -67,10 +67,11 @@ def start_s3(machine: Machine) -> Any:
     return s3
 
 
-def carried(machine: Machine) -> int:
-    """The bytes that have crossed a machine's link, either way."""
-    [link] = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", machine.name]))
-    return sum(link["stats64"][way]["bytes"] for way in ("rx", "tx"))
+def carried(machine: Machine | None = None) -> int:
+    """The bytes that have crossed a machine's link, or any link, either way."""
+    links = json.loads(subprocess.check_output(["ip", "-json", "-stats", "link", "show", "type", "veth"]))
+    chosen = [link for link in links if not machine or link["ifname"] == machine.name]
+    return sum(link["stats64"][way]["bytes"] for link in chosen for way in ("rx", "tx"))
 
 
 def sent_twice(machine: Machine, size: int) -> Callable[[], str]:
@@ -87,13 +88,17 @@ def sent_twice(machine: Machine, size: int) -> Callable[[], str]:
 def trouble(client: Client, *arguments: object, symptom: Callable[[], str] = lambda: "") -> str:
     """Runs a command, and gives its error or a `symptom` that showed while it ran.
 
-    Gives nothing if it succeeds, or if the test's time runs out first, which a busy host may cause.
+    Gives nothing if it succeeds, or if the test's time runs out while bytes still move, as on a busy host.
     """
     with open("command.err", "w+") as errors:
         command = client.start(*arguments, stderr=errors)
         seen = wait_for(
             lambda: command.poll() is not None or symptom(), _WATCH_UNTIL - time.monotonic(), step=1
         )
+        if not seen:
+            before = carried()
+            if not wait_for(lambda: command.poll() is not None or carried() > before + 1e6, 40, step=1):
+                return "it neither ends nor moves any bytes"
         if command.poll() is None:
             return seen or ""
         errors.seek(0)

@@ -1,11 +1,22 @@
-//! Whole racks fail, and spot machines. A seed that fails here replays with `--replay` and `--racks`, `--rack-lost` or `--restarts`.
+//! Whole racks fail, and spot machines. A seed that fails here replays with `--replay` and `--restarts` or, if a rack
+//! boots late, `--racks` or `--rack-lost`.
 
 use phantom_simulation::{Tally, rack_lost_for_good, rack_storm, restart_storm};
 use rayon::prelude::*;
 
 #[test]
 fn no_job_fails_while_racks_and_spot_machines_come_and_go() {
-    let run = |seed| rack_storm(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    check_storms(false);
+}
+
+#[test]
+fn no_job_fails_while_racks_come_and_go_after_one_has_booted_late() {
+    check_storms(true);
+}
+
+fn check_storms(one_boots_late: bool) {
+    let run =
+        |seed| rack_storm(seed, one_boots_late).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     let tally = (0..40).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
     for event in
         ["faults: racks struck", "faults: spot machines taken away", "resumed from a checkpoint: pagerank"]
@@ -17,7 +28,10 @@ fn no_job_fails_while_racks_and_spot_machines_come_and_go() {
 #[test]
 fn everything_is_in_two_racks_before_and_after_one_is_lost_for_good() {
     (0..30).into_par_iter().for_each(|seed| {
-        rack_lost_for_good(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        for is_late in [false, true] {
+            rack_lost_for_good(seed, is_late)
+                .unwrap_or_else(|error| panic!("seed {seed}, {is_late}: {error:#}"));
+        }
     });
 }
 

@@ -205,13 +205,16 @@ fn a_users_further_job_gets_a_turn_beside_their_own_endless_one_in_the_end() {
 
 #[test]
 fn a_short_search_starts_at_once_on_a_snapshot_without_a_layout_although_its_user_has_no_slot() {
-    let mut rig = Rig::new(2, None);
-    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
-    rig.hand_over();
-    rig.submit_to("g", (0..6).map(|number| small(number, "ann")).collect(), 1);
-    rig.wait(5);
-    let search = json!({"name": "near", "user": "ann", "algorithm": "bfs", "sources": [0], "max_depth": 2});
-    rig.submit_to("h", vec![search], 0);
-    rig.wait(1);
-    assert_eq!(rig.job(7).state, JobState::Running);
+    for (field, sources) in [("sources", json!([0])), ("sources_where", json!("id = 0"))] {
+        let mut rig = Rig::new(2, None);
+        rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+        rig.hand_over();
+        rig.submit_to("g", (0..6).map(|number| small(number, "ann")).collect(), 1);
+        rig.wait(5);
+        let search =
+            json!({"name": "near", "user": "ann", "algorithm": "bfs", field: sources, "max_depth": 2});
+        rig.submit_to("h", vec![search], 0);
+        rig.wait(1);
+        assert_eq!(rig.job(7).state, JobState::Running, "{field}");
+    }
 }
