@@ -182,9 +182,9 @@ fn a_lost_machines_copies_are_rebuilt_on_the_disks_that_have_room_for_them() {
 fn nodes_that_share_a_disk_share_its_room() {
     let copies_on_small_disks = |devices: [u64; 3]| {
         let mut rig = Rig::new(5, None);
-        rig.describe = |node, hello| hello.address = format!("host:{node}").into();
-        rig.hand_over();
+        rig.change_leader();
         for node in 0..5 {
+            rig.greet(node, NodeHello { address: format!("host:{node}").into(), ..rig.hello(node) });
             let (device, bytes) = devices.get(node).map_or((9, 1 << 30), |&device| (device, 400));
             let free_space = Some(phantom_storage::FreeSpace { device, bytes });
             rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
