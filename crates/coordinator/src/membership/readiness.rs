@@ -4,6 +4,7 @@ use phantom_protocol::Order;
 
 use super::Membership;
 use crate::context::Context;
+use crate::tables::records::Record;
 
 impl Membership {
     /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something.
@@ -15,10 +16,13 @@ impl Membership {
         let is_whole = self.is_assembled && !lacks_machines && !is_rebuilding(self);
         for (_, node) in self.roster.iter_mut() {
             // A node that has its data must not hold up the start of those that the cluster waits for.
-            let is_ready = is_whole || node.is_spot() || (lacks_machines && !node.came_back_blank);
+            let is_ready = is_whole || node.is_spot() || (lacks_machines && !node.record.awaits_repair);
             if let Some(session) = node.session.as_mut().filter(|session| is_ready && !session.is_ready) {
                 session.is_ready = true;
                 cx.send(session.id, Order::Ready);
+                if std::mem::take(&mut node.record.awaits_repair) {
+                    cx.write(node.record.put());
+                }
             }
         }
     }

@@ -232,12 +232,14 @@ impl Roster {
         // One that was given up in the middle of its drain goes on with that, if it has its folder.
         let former = self.former.remove(&hello.process.id).filter(|record| is_of_same_folder(record, hello));
         let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
+        let came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
         let record = NodeRecord {
             process: hello.process.clone(),
             spare_name: hello.spare_name.clone(),
             memory: hello.memory,
             room: known.and_then(|id| self.nodes[&id].record.room.clone()),
             draining,
+            awaits_repair: came_back_blank || known.is_some_and(|id| self.nodes[&id].record.awaits_repair),
             left: None,
             last_stamp,
         };
@@ -247,7 +249,7 @@ impl Roster {
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
         node.note_greeting(hello, now);
         let earlier = std::mem::replace(&mut node.record, record);
-        node.came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
+        node.came_back_blank = came_back_blank;
         node.connect(session, hello, now);
         self.sessions.insert(session, id);
         self.label(&earlier.process.machine);

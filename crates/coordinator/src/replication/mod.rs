@@ -195,6 +195,7 @@ impl Replication {
         distinct
             .flat_map(|entry| entry.arrangement.whole())
             .any(|nodes| !nodes.is_empty() && !members.are_spread(&nodes))
+            || self.unlisted.is_rebuilding()
     }
 
     /// Whether some shard of a snapshot or an output has no whole copy.

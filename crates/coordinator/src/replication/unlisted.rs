@@ -22,6 +22,8 @@ pub struct Unlisted {
     holdings: BTreeMap<Object, BTreeMap<NodeId, Arc<[ShardCopy]>>>,
     /// The objects that may have too few copies.
     unsettled: BTreeSet<Object>,
+    /// Those for which a round has found nothing more to fetch, since a node last listed its disk.
+    beyond_repair: BTreeSet<Object>,
     /// The nodes that have not listed their disks since an object left the catalogue. They may have copies of it.
     unheard: BTreeSet<NodeId>,
     /// The last object that a round looked at, if it had no time for the rest.
@@ -34,6 +36,11 @@ impl Unlisted {
         self.unsettled.len()
     }
 
+    /// Whether repair may yet add a copy.
+    pub fn is_rebuilding(&self) -> bool {
+        !self.unsettled.is_subset(&self.beyond_repair)
+    }
+
     /// Whether a node may have a copy that is still needed.
     pub fn depends_on(&self, node: NodeId) -> bool {
         self.unheard.contains(&node)
@@ -43,6 +50,7 @@ impl Unlisted {
     /// Takes a node's word for all that it has of such objects.
     pub fn update(&mut self, node: NodeId, held: BTreeMap<Object, &[ShardCopy]>) {
         self.unheard.remove(&node);
+        self.beyond_repair.clear();
         self.holdings.retain(|object, holders| {
             if !held.contains_key(object) && holders.remove(&node).is_some() {
                 self.unsettled.insert(*object);
@@ -103,7 +111,9 @@ impl Unlisted {
             }
             let before = wants.len();
             wants.extend(by_shard.iter().filter_map(|(&shard, copies)| mend(object, shard, copies, members)));
-            if wants.len() == before && !by_shard.values().any(Vec::is_empty) {
+            if wants.len() == before && by_shard.values().any(Vec::is_empty) {
+                self.beyond_repair.insert(object);
+            } else if wants.len() == before {
                 settled.push(object);
             }
             if seen >= COPIES_PER_ROUND {

@@ -4,7 +4,7 @@ use super::*;
 use crate::queries::presence::Presence;
 
 impl Rig {
-    fn set_snapshot_aside(&mut self) {
+    pub(super) fn set_snapshot_aside(&mut self) {
         let (_, record) = self.catalogue.iter_mut().find(|(name, _)| name.starts_with("snapshot/")).unwrap();
         *record = b"{"[..].into();
     }
@@ -209,4 +209,50 @@ fn a_blank_node_is_ready_once_all_that_can_be_rebuilt_has_been() {
         rig.wait(30);
         assert_eq!(rig.ready, blank);
     }
+}
+
+/// Has a node come back blank, and checks that it is ready only after its repair, whatever happens `meanwhile`.
+fn check_readiness(mut rig: Rig, meanwhile: fn(&mut Rig)) {
+    rig.held_repairs = Some(Vec::new());
+    rig.kill(0);
+    rig.disks[0].clear();
+    rig.stamps[0] = None;
+    rig.ready.clear();
+    rig.start_with_empty_disk(0);
+    meanwhile(&mut rig);
+    rig.wait(30);
+    assert!(!rig.ready.contains(&0));
+    rig.release_repairs();
+    rig.wait(30);
+    assert!(rig.ready.contains(&0));
+}
+
+#[test]
+fn a_change_of_leader_makes_no_blank_node_ready() {
+    check_readiness(Rig::new(4, None), |rig| {
+        rig.change_leader();
+        rig.rejoin(0..1);
+        rig.wait(1);
+        rig.rejoin(1..4);
+    });
+}
+
+#[test]
+fn a_blank_node_also_waits_for_what_the_catalogue_does_not_list_unless_that_is_lost() {
+    let with_unlisted_snapshot = || {
+        let mut rig = Rig::new(4, None);
+        rig.set_snapshot_aside();
+        rig.hand_over();
+        rig.wait(30);
+        rig
+    };
+    check_readiness(with_unlisted_snapshot(), |_| {});
+
+    let mut rig = with_unlisted_snapshot();
+    let partners = &PARTNERS_FIRST[..2];
+    partners.iter().for_each(|&node| rig.kill(node));
+    rig.ready.clear();
+    partners.iter().for_each(|&node| rig.start_with_empty_disk(node));
+    rig.wait(30);
+    assert_eq!(rig.ready, partners);
 }
