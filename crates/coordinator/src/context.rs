@@ -145,6 +145,11 @@ impl Context {
         self.wake_scheduler();
     }
 
+    /// Whether the write that is being put together ends a job or a load.
+    pub fn writes_an_end(&self) -> bool {
+        self.effects.ended && !self.changes().is_empty()
+    }
+
     /// All that has been recorded since the last call.
     pub fn take_effects(&mut self) -> Effects {
         let mut effects = std::mem::take(&mut self.effects);

@@ -164,9 +164,11 @@ impl Cluster {
         }
     }
 
+    /// Every write that ends something draws a stamp, whoever decided it. So does any other, once much has been written without one.
+    ///
     /// Keepers are sent writes only with a stamp, and until then the leader's tail must hold on to them. That
     /// also holds the records that are deleted, which may be of any size.
-    pub(super) fn stamp_if_much_is_unstamped(&mut self) {
+    pub(super) fn stamp_if_due(&mut self) {
         let bytes = |change: &Change| match change {
             Change::Put(name, value) => name.len() + value.len(),
             Change::Delete(_) => MOST_UNSTAMPED_BYTES,
@@ -174,8 +176,10 @@ impl Cluster {
         let (stamp, unstamped) = &mut self.unstamped;
         *unstamped += self.cx.changes().iter().map(bytes).sum::<usize>();
         let is_stamped = *stamp != self.history.visible();
-        let is_due = !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
-        if is_due && self.history.doubt().is_none() && self.members.too_few_machines().is_none() {
+        let is_much = *unstamped >= MOST_UNSTAMPED_BYTES
+            && self.history.doubt().is_none()
+            && self.members.too_few_machines().is_none();
+        if !is_stamped && (is_much || (self.cx.writes_an_end() && self.history.is_sound())) {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
         if self.unstamped.0 != self.history.visible() {

@@ -326,7 +326,7 @@ impl Cluster {
             self.record_activity();
             self.members.record_room(&mut self.cx);
         }
-        self.stamp_if_much_is_unstamped();
+        self.stamp_if_due();
         let effects = self.cx.take_effects();
         if self.check_history().is_ok() { effects } else { Effects::default() }
     }

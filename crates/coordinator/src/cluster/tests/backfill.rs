@@ -182,3 +182,15 @@ fn an_idle_layout_is_not_dropped_for_a_job_that_would_not_fit_even_then() {
     rig.wait(60);
     assert_eq!((rig.running(), rig.cluster.runs.layouts().count()), (vec![1], 2));
 }
+
+#[test]
+fn the_nodes_remember_a_failure_that_the_scheduler_has_decided() {
+    let mut rig = tight(3);
+    rig.shrink();
+    rig.submit(vec![large("a")]);
+    let submitted = rig.cluster.history().visible();
+    assert_eq!(rig.job(1).state, JobState::Queued);
+    rig.wait(100);
+    assert_eq!(rig.job(1).state, JobState::Failed);
+    assert!(rig.cluster.history().visible() > submitted);
+}
