@@ -192,10 +192,9 @@ impl Replication {
     pub fn is_rebuilding(&self, members: &Membership) -> bool {
         let mut seen = BTreeSet::new();
         let distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
-        distinct
-            .flat_map(|entry| entry.arrangement.whole())
-            .any(|nodes| !nodes.is_empty() && !members.are_spread(&nodes))
-            || self.unlisted.is_rebuilding()
+        distinct.flat_map(|entry| entry.arrangement.whole()).any(|nodes| {
+            if nodes.is_empty() { members.expects_copies() } else { !members.are_spread(&nodes) }
+        }) || self.unlisted.is_rebuilding()
     }
 
     /// Whether some shard of a snapshot or an output has no whole copy.

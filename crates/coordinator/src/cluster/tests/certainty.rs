@@ -256,3 +256,12 @@ fn a_blank_node_also_waits_for_what_the_catalogue_does_not_list_unless_that_is_l
     rig.wait(30);
     assert_eq!(rig.ready, partners);
 }
+
+#[test]
+fn a_blank_node_is_not_ready_while_the_holder_of_what_it_lacks_is_away() {
+    check_readiness(Rig::new(4, None), |rig| {
+        rig.kill(PARTNERS_FIRST[1]);
+        rig.wait(30);
+        rig.start(PARTNERS_FIRST[1]);
+    });
+}
