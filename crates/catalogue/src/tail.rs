@@ -250,6 +250,18 @@ impl Tail {
         steps.forgotten + steps.recent.len() as u64
     }
 
+    /// About how much memory the remembered steps hold.
+    pub fn bytes(&self) -> usize {
+        self.0.lock().bytes
+    }
+
+    /// How many steps are known to be from before some moment. Some changes tell whether they `are_earlier`.
+    pub fn steps_before(&self, are_earlier: impl Fn(&Change) -> Option<bool>) -> u64 {
+        let steps = self.0.lock();
+        let is_early = |step: &Arc<Step>| step.changes.iter().rev().find_map(&are_earlier) == Some(true);
+        steps.recent.iter().rposition(is_early).map_or(0, |last| steps.forgotten + last as u64 + 1)
+    }
+
     /// Lets the steps before this one be forgotten, and holds on to the rest.
     pub fn hold_from(&self, step: u64) {
         let mut steps = self.0.lock();

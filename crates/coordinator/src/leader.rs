@@ -4,6 +4,7 @@
 //! fsynced. What cannot be taken back, an answer to a client or a deletion, waits until the catalogue has
 //! caught up, which proves that this coordinator still leads, and until the write is [acknowledged](crate::history).
 
+mod additions;
 mod offers;
 mod recall;
 mod touch;
@@ -240,7 +241,7 @@ impl Leadership {
 
     /// As [`Self::write`], for a request that draws no stamp by itself.
     pub async fn change<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
-        self.write(|cluster| request(cluster).inspect(|_| cluster.stamp())).await
+        self.write(stamped(request)).await
     }
 
     /// This is answered with no node up too, since it says which are down and what is awaited.
@@ -497,6 +498,11 @@ impl Leadership {
         }
         history
     }
+}
+
+/// Has a request draw a stamp if it succeeds.
+pub fn stamped<T>(request: impl FnOnce(&mut Cluster) -> Result<T>) -> impl FnOnce(&mut Cluster) -> Result<T> {
+    |cluster| request(cluster).inspect(|_| cluster.stamp())
 }
 
 fn note_of(content: Content) -> Note {

@@ -21,9 +21,10 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
+use crate::leader::stamped;
 use crate::origin::Asked;
 use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
-use crate::tables::{Subject, Ticket, Tokens};
+use crate::tables::{Subject, Ticket, Tokens, bytes_of_write};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
 
@@ -191,13 +192,23 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
-    async fn change_tokens(
+    async fn give_right(
         &self,
         body: &(impl Serialize + Sync),
-        change: impl FnOnce(&mut Cluster) -> Result<String>,
+        give: impl FnOnce(&mut Cluster) -> Result<String>,
     ) -> Result<String> {
         let ticket = self.ticket(Subject::Administration, body);
-        self.leadership()?.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await
+        let once = |cluster: &mut Cluster| cluster.answer_once(ticket.as_ref(), give);
+        self.leadership()?.add(bytes_of_write([]), stamped(once)).await
+    }
+
+    async fn take_right(
+        &self,
+        body: &(impl Serialize + Sync),
+        take: impl FnOnce(&mut Cluster) -> Result<()>,
+    ) -> Result<()> {
+        let ticket = self.ticket(Subject::Administration, body);
+        self.leadership()?.change(|cluster| cluster.once(ticket.as_ref(), take)).await
     }
 }
 
@@ -344,11 +355,13 @@ impl Service for Coordinator {
             Ok(checked) => checked,
             Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
         };
+        let is_repeat = leadership.peek(|view| view.tables.jobs.batch_with_key(&checked.key).is_some());
+        let bytes = if is_repeat { 0 } else { bytes_of_write(&checked.jobs) };
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept_once(ticket.as_ref(), checked)?;
             jobs::batch_status(cluster.view(), cluster.scheduler(), id, None)
         };
-        leadership.write(accept).await
+        leadership.add(bytes, accept).await
     }
 
     async fn share_of_batch(&self, id: BatchId, user: Option<&str>) -> Result<Batch> {
@@ -400,7 +413,8 @@ impl Service for Coordinator {
             // The thread keeps the turn, because it goes on even if the client hangs up.
             let check = move || (rerun.verdict(algorithms), rerun, turn);
             let (verdict, rerun, _turn) = self.workers.blocking(check).await;
-            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict)).await?;
+            let accept = |cluster: &mut Cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict);
+            leadership.add(bytes_of_write([&rerun.line]), stamped(accept)).await?;
         }
         self.job(id).await
     }
@@ -507,7 +521,7 @@ impl Service for Coordinator {
             })?;
             Ok(users::quota(cluster.view(), change.user.as_deref()))
         };
-        self.leadership()?.change(set).await
+        self.leadership()?.add(bytes_of_write([]), stamped(set)).await
     }
 
     async fn check_lead(&self) -> Result<Moment> {
@@ -532,7 +546,7 @@ impl Service for Coordinator {
     }
 
     async fn put_token(&self, token: Token, salt: String) -> Result<String> {
-        self.change_tokens(&(), |cluster| {
+        self.give_right(&(), |cluster| {
             cluster.put_token(token);
             Ok(salt)
         })
@@ -540,7 +554,7 @@ impl Service for Coordinator {
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.change_tokens(&(), |cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
+        self.take_right(&(), |cluster| cluster.revoke_token(user)).await
     }
 
     async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>> {
@@ -552,12 +566,10 @@ impl Service for Coordinator {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
             cluster.grant(grant.clone()).map(|()| String::new())
         };
-        self.change_tokens(&grant, give).await.map(drop)
+        self.give_right(&grant, give).await.map(drop)
     }
 
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {
-        self.change_tokens(&revocation, |cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
-            .await
-            .map(drop)
+        self.take_right(&revocation, |cluster| cluster.revoke(&revocation, caller)).await
     }
 }

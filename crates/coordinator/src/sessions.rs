@@ -76,7 +76,7 @@ pub async fn serve(
     let (session, send) = leadership.open(orders, heartbeat(timeout));
     // The cluster judges a node's silence. This limit only frees a connection that is too full to be ended.
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };
-    leadership.act(|cluster| cluster.hello(session, *hello));
+    leadership.greet(session, *hello);
     drop(greeting);
     // A node asks about only a few links at a time.
     let (ask, mut asked) = mpsc::unbounded_channel();

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_protocol::{Report, RunId};
-use phantom_storage::{Note, Result, Store};
+use phantom_storage::{Note, Result, Store, TailRoom};
 use tracing::warn;
 
 use crate::reports::ReportQueue;
@@ -22,6 +22,7 @@ pub struct Keeping {
     /// The session that last sent a stretch, and so relies on the tail.
     latest_session: Mutex<Option<ReportQueue>>,
     shortage: Mutex<Shortage>,
+    room: Mutex<TailRoom>,
 }
 
 #[derive(Default)]
@@ -33,6 +34,11 @@ struct Shortage {
 }
 
 impl Keeping {
+    /// How many bytes of new work the tail could take, if that is known.
+    pub fn room(&self) -> Option<u64> {
+        self.room.lock().for_new_work()
+    }
+
     /// Puts a stretch in line. They reach the disk in this order.
     pub fn take(&self, stretch: Note, stamp: Option<RunId>, reports: ReportQueue) {
         *self.latest_session.lock() = Some(reports.clone());
@@ -59,7 +65,15 @@ impl Keeping {
         {
             warn!(%error, "cannot write down how far the catalogue's tail reaches");
         }
+        if self.room().is_some()
+            && let Ok(room) = store.tail_room().await
+        {
+            *self.room.lock() = room;
+        }
         for reports in sessions {
+            if let Some(room) = self.room() {
+                reports.send(Report::TailRoom(room));
+            }
             if let Ok(true) = lacks_base {
                 reports.send(Report::LacksBase);
             }
@@ -75,8 +89,9 @@ impl Keeping {
         }
     }
 
-    /// Asks for a base if the tail is lacking, and so many `free` bytes are well over what was last too little.
+    /// Notes that so many bytes are `free`. Asks for a base if the tail is lacking, and they are well over what was last too little.
     pub fn note_room(&self, free: u64) {
+        self.room.lock().free = Some(free);
         let mut shortage = self.shortage.lock();
         if shortage.is_lacking && free.saturating_sub(LEAST_ROOM) / 2 > shortage.too_little {
             *shortage = Shortage { is_lacking: false, too_little: free };

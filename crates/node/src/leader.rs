@@ -129,6 +129,7 @@ async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::
         leased_at: *node.witness.leased_at.lock(),
         has_leader,
         kept: node.store.number(keeping::KEPT).map(RunId),
+        tail_room: node.keeping.room(),
         milestones: node.witness.milestones(&node.store),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),

@@ -26,6 +26,9 @@ pub struct Vitals {
     pub memory: Usage,
     /// The room on its disk, if that is known.
     pub free_space: Option<FreeSpace>,
+    /// How many bytes of new work the catalogue's tail could take there, if that is known.
+    #[serde(default)]
+    pub tail_room: Option<u64>,
     /// How many of its compute threads its affinity and its quota let it run at once.
     pub cores: usize,
     /// Whether one of its timers was late, for whatever reason.

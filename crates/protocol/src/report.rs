@@ -46,6 +46,8 @@ pub struct NodeHello {
     pub stamp: Option<RunId>,
     /// The highest stamp whose write it has [kept](crate::Order::Keep). No client need have been told of that.
     pub kept: Option<RunId>,
+    /// See [`Vitals::tail_room`].
+    pub tail_room: Option<u64>,
     /// For how long its process has run.
     pub clock: Duration,
     /// Its latest [lease](crate::Order::Lease), unless it has had none since it started.
@@ -126,6 +128,8 @@ pub enum Report {
     Measured(Resource, u64, Option<Speed>),
     /// Its disk has not taken its base, or has dropped writes since. It comes before the [answer](Self::Kept) for that stretch.
     LacksBase,
+    /// The [room](Vitals::tail_room) that its tail has left. It too comes before the answer for a stretch.
+    TailRoom(u64),
     /// Its tail has rotted, or lacks something for which its disk now has room.
     WantsBase,
     /// Asks where some of a vertex table is.

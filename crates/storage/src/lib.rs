@@ -51,5 +51,5 @@ pub use sending::Room;
 pub use slices::Slice;
 pub use stock::{ShardCopy, Stock};
 pub use store::Store;
-pub use tail::Note;
+pub use tail::{Note, TailRoom};
 pub use upload::Upload;

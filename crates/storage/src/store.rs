@@ -21,7 +21,7 @@ use crate::scrub::Part;
 use crate::sending::{Room, SendLimit};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::spares::Spares;
-use crate::tail::{Note, Scrubbed, Tail};
+use crate::tail::{Note, Scrubbed, Tail, TailRoom};
 use crate::values::Values;
 use crate::version::{FIRST_OWN_PACK, TRIES_AT_VALUES, open_values};
 use crate::withheld::Withheld;
@@ -435,6 +435,11 @@ impl Store {
             Ok(tail.lacks_base())
         })
         .await
+    }
+
+    /// What the tail can still take.
+    pub async fn tail_room(&self) -> Result<TailRoom> {
+        self.blocking(move |inner| Ok(inner.tail.lock().room(&*inner.pack_store.disk))).await
     }
 
     /// A few megabytes of those notes, the oldest first. `age` counts back from the latest such part, as far as any is kept, and

@@ -18,6 +18,7 @@ use bytes::{Buf, Bytes};
 use serde::{Deserialize, Serialize};
 use tracing::warn;
 
+pub use self::reserve::TailRoom;
 pub(crate) use self::scrub::Scrubbed;
 use crate::disk::{Disk, File};
 use crate::extent::read_steadily;

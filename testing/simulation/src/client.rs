@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
-use phantom_api::{self as api, Blob, Blobs, ErrorKind};
+use phantom_api::{self as api, Blob, Blobs, ErrorKind, Service};
 use phantom_coordinator::Coordinator;
 use rand::Rng;
 
@@ -58,6 +58,20 @@ impl Client {
             self.preferred = self.world.random.random_range(self.world.coordinators());
             self.wait(RETRY_PAUSE)?;
         }
+    }
+
+    /// As [`Self::call`] for a batch, but gives up if the nodes have no room to keep it. Says whether it was confirmed.
+    pub fn submit_unless_full(&mut self, submission: &api::Submission) -> Result<bool> {
+        let submit = |service: Coordinator| {
+            let submission = submission.clone();
+            async move {
+                match service.submit(submission).await {
+                    Err(error) if error.message.contains("too full to keep a copy") => Ok(false),
+                    answer => answer.map(|_| true),
+                }
+            }
+        };
+        Ok(self.call(submit)??)
     }
 
     /// Reads a blob from the first of its holders that is running and has it.

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use phantom_api::{ProcessState, Service};
+use phantom_api::{JobId, ProcessState, Service, Submission};
 use phantom_catalogue::Memory;
 use phantom_storage::disk::Fault;
 use phantom_storage::{Disk, MemoryDisk};
 use rand::Rng;
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::json;
 
 use crate::client::Client;
 use crate::embedded::{NEIGHBOUR, with_embedded_store};
@@ -27,11 +29,7 @@ pub fn tail_rots(seed: u64) -> Result<Vec<String>> {
     tail.write_at(offset, &[byte[0] ^ 1])?;
     client.wait(Duration::from_secs(60))?;
     submit(&mut client, "later")?;
-    client.world.disks[NEIGHBOUR] = MemoryDisk::default();
-    go_back(&mut client.world, Memory::default());
-    // The embedded store has only one coordinator.
-    client.world.kill(client.world.coordinators().start + 1);
-    names_of_jobs(&mut client)
+    lose_the_host(&mut client)
 }
 
 /// Has the store forget a batch that was taken while every disk was full. Returns the jobs that are there in the end.
@@ -42,6 +40,80 @@ pub fn store_forgets_while_disks_are_full(seed: u64) -> Result<Vec<String>> {
     submit(&mut client, "later")?;
     go_back(&mut client.world, old);
     names_of_jobs(&mut client)
+}
+
+/// A batch of one job that fails at once, with so many bytes of text that does not compress.
+fn padded_batch(client: &mut Client, name: &str, bytes: usize) -> Result<Submission> {
+    let padding = Alphanumeric.sample_string(&mut client.world.random, bytes);
+    let jobs = [json!({"name": name, "algorithm": "none", "padding": padding})];
+    Ok(serde_json::from_value(json!({"key": name, "graph": "graph", "jobs": jobs}))?)
+}
+
+fn set_fault(client: &Client, nodes: impl IntoIterator<Item = usize>, fault: Option<Fault>) {
+    nodes.into_iter().for_each(|node| _ = client.world.disks[node].set_fault(fault));
+}
+
+/// The embedded store is lost with its machine's disk. Returns the jobs that are there afterwards.
+fn lose_the_host(client: &mut Client) -> Result<Vec<String>> {
+    client.world.disks[NEIGHBOUR] = MemoryDisk::default();
+    go_back(&mut client.world, Memory::default());
+    // The embedded store has only one coordinator.
+    client.world.kill(client.world.coordinators().start + 1);
+    names_of_jobs(client)
+}
+
+/// Submits more than the keepers' reserves hold while the disks are full, and loses the embedded store's machine, whose own disk may
+/// have had room. Returns the confirmed jobs that are missing then.
+pub fn batches_outgrow_the_reserve(seed: u64) -> Result<Vec<String>> {
+    let nodes = 2 + seed as usize % 4;
+    let mut client = with_embedded_store(seed, nodes)?;
+    set_fault(&client, 0..nodes, Some(Fault::NearlyFull(1 << 30)));
+    client.wait(FAILURE_TIMEOUT)?;
+    let first_full = client.world.random.random_range(0..2);
+    set_fault(&client, first_full..nodes, Some(Fault::VisiblyFull));
+    let mut confirmed = vec!["job".to_owned()];
+    for (number, bytes) in [500_000].into_iter().chain([20_000; 30]).enumerate() {
+        let batch = padded_batch(&mut client, &format!("batch-{number}"), bytes)?;
+        if client.submit_unless_full(&batch)? {
+            confirmed.push(batch.key);
+        }
+    }
+    let listed = lose_the_host(&mut client)?;
+    confirmed.retain(|name| !listed.contains(name));
+    set_fault(&client, 0..nodes, Some(Fault::NearlyFull(1 << 30)));
+    submit(&mut client, "last")?;
+    Ok(confirmed)
+}
+
+/// Returns whether a large batch is confirmed on disks that are full and do not say so. It must be once they have room.
+pub fn batch_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
+    let nodes = 2 + seed as usize % 4;
+    let mut client = with_a_result(seed, nodes, |_| {})?;
+    set_fault(&client, 0..nodes, Some(Fault::Full));
+    let batch = padded_batch(&mut client, "large", 500_000)?;
+    let is_confirmed = client.submit_unless_full(&batch)? || client.submit_unless_full(&batch)?;
+    set_fault(&client, 0..nodes, None);
+    ensure!(client.submit_unless_full(&batch)?, "it is refused though there is room");
+    Ok(is_confirmed)
+}
+
+/// A new leader removes a job on full disks, from a catalogue that no reserve holds. The embedded store's machine is then lost.
+/// Returns the jobs that are there in the end.
+pub fn new_leader_removes_on_full_disks(seed: u64) -> Result<Vec<String>> {
+    let nodes = 2 + seed as usize % 4;
+    let mut client = with_embedded_store(seed, nodes)?;
+    for (name, bytes) in [("large", 500_000), ("small", 0)] {
+        let batch = padded_batch(&mut client, name, bytes)?;
+        client.submit_unless_full(&batch)?;
+    }
+    set_fault(&client, 0..nodes, Some(Fault::VisiblyFull));
+    client.wait(FAILURE_TIMEOUT)?;
+    let leader = client.world.coordinators().start;
+    client.world.kill(leader);
+    client.world.start(leader);
+    // A try whose answer was dropped may have removed it.
+    client.call(|service| async move { service.remove_job(JobId(1)).await })?.ok();
+    lose_the_host(&mut client)
 }
 
 /// Has the store forget a batch that only two machines of seven saw. They return when the others have taken another, perhaps with

@@ -43,11 +43,14 @@ fn heal_disks(world: &World) {
     world.disk_gates.iter().filter(|gate| gate.available_permits() == 0).for_each(|gate| gate.add_permits(1));
 }
 
-/// Submits a job that fails at once, and so can be removed whatever state the nodes are in.
-fn submit_failing(client: &mut Client, name: &str) -> Result<()> {
+/// Its job fails at once, and so can be removed whatever state the nodes are in.
+fn failing_batch(name: &str) -> Result<Submission> {
     let jobs = [json!({"name": name, "algorithm": "none"})];
-    let submission: Submission =
-        serde_json::from_value(json!({"key": name, "graph": "graph", "jobs": jobs}))?;
+    Ok(serde_json::from_value(json!({"key": name, "graph": "graph", "jobs": jobs}))?)
+}
+
+fn submit_failing(client: &mut Client, name: &str) -> Result<()> {
+    let submission = failing_batch(name)?;
     client.call(|service| {
         let submission = submission.clone();
         async move { service.submit(submission).await }
@@ -65,8 +68,8 @@ fn remove(client: &mut Client, name: &str) -> Result<()> {
 }
 
 /// Submits and removes jobs while all but one of the nodes may be killed or have disks that hang, all may lack room, and leaders die. Each
-/// request must be answered. If one node was well, the store may then go back as every process loses power, and nothing may be
-/// undone. A catalogue that `is_large` is more than a leader remembers, so a new keeper needs a base.
+/// request must be answered, though a batch may be refused for as long as no node is well. If one was, the store may then go back as every
+/// process loses power, and nothing may be undone. A catalogue that `is_large` is more than a leader remembers, so a new keeper needs a base.
 pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
     let nodes = 3 + seed as usize % 3;
     let mut client = with_a_result(seed, nodes, |_| {})?;
@@ -110,12 +113,18 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         }
 
         let start = world.now();
+        let mut refused = None;
         if let Some(name) = removable.pop_if(|_| world.random.random()) {
             remove(&mut client, &name)?;
             expected.retain(|other| *other != name);
         } else {
-            expected.push(format!("batch-{round}"));
-            submit_failing(&mut client, &format!("batch-{round}"))?;
+            let name = format!("batch-{round}");
+            expected.push(name.clone());
+            if is_one_well {
+                submit_failing(&mut client, &name)?;
+            } else if !client.submit_unless_full(&failing_batch(&name)?)? {
+                refused = Some(name);
+            }
         }
         let world = &mut client.world;
         let wait = world.now() - start;
@@ -139,6 +148,9 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         heal_disks(&client.world);
         client.world.hosts().for_each(|host| client.world.start(host));
         client.wait(FAILURE_TIMEOUT)?;
+        let start = client.world.now();
+        refused.iter().try_for_each(|name| submit_failing(&mut client, name))?;
+        ensure!(client.world.now() - start < LONGEST_WAIT, "round {round} was refused on sound disks");
     }
     Ok(())
 }

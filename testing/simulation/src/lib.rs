@@ -53,7 +53,8 @@ pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;
 pub use forgetting::{
-    members_of_the_store_diverge, replaced_coordinator_answers, store_forgets_while_disks_are_full,
+    batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
+    new_leader_removes_on_full_disks, replaced_coordinator_answers, store_forgets_while_disks_are_full,
     store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,
 };
 pub use greetings::nodes_return_before_the_store;

@@ -2,7 +2,7 @@
 //!
 //! An attempt chose its replicas when it began. If a second rack has come up since, or one of them has found its copy damaged,
 //! the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits. If those have lost a copy, the
-//! commit is *held* until repair has made another.
+//! commit is *held* until repair has made another. So it is while no keeper has room for the commit itself.
 
 use std::collections::BTreeSet;
 
@@ -15,6 +15,7 @@ use crate::ids::NodeId;
 use crate::queries::presence::Presence;
 use crate::replication::Survey;
 use crate::runs::{Attempt, Work};
+use crate::tables::bytes_of_write;
 
 impl Cluster {
     /// Commits what every member of an attempt at a load, a pass or a sum has stored, as soon as that is durable.
@@ -29,8 +30,10 @@ impl Cluster {
             // The scheduler knows what to do about work that lacks a shard.
             return self.runs.stop(run, self.members.roster(), &mut self.cx);
         }
+        let lacks_room =
+            attempt.awaits_commit() && self.check_room_in_tails(self.bytes_of_commit(attempt)).is_err();
         match attempt.work.clone() {
-            _ if !lacking.is_empty() => _ = self.held_commits.insert(run),
+            _ if !lacking.is_empty() || lacks_room => _ = self.held_commits.insert(run),
             Work::Load(key) => self.commit_load(run, &key),
             Work::Pass(id) => self.commit_stored(run, id, attempt.is_complete()),
             Work::Sum(id) => self.commit_sum(run, id),
@@ -110,6 +113,16 @@ impl Cluster {
             tables.snapshots.forget_origins(id, cx);
             replication.discard(id.origins(), members.roster(), cx);
         }
+    }
+
+    /// About the most that an attempt's commit writes. It writes the records of the jobs that end again.
+    fn bytes_of_commit(&self, attempt: &Attempt) -> u64 {
+        let jobs = match attempt.work {
+            Work::Pass(id) => self.passes[id].jobs().collect(),
+            Work::Sum(id) => vec![id],
+            _ => Vec::new(),
+        };
+        bytes_of_write(jobs.into_iter().map(|id| &self.tables.jobs[id].line))
     }
 
     /// Whether an attempt's own objects are durable, once its members have stored them.

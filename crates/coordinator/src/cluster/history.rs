@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Result};
 use phantom_catalogue::Change;
 use phantom_protocol::{Milestones, NodeHello, Order, RunId};
 use tracing::warn;
@@ -28,6 +28,14 @@ pub enum Access {
     Write,
 }
 
+/// The refusal of new work that the nodes could not give back.
+pub fn no_room_in_tails() -> Error {
+    ErrorKind::Unavailable.because(
+        "the nodes' disks are too full to keep a copy of the catalogue, so no new work is confirmed; remove old jobs or \
+         snapshots with `phantom rm`, or have the operator free a disk or add a machine",
+    )
+}
+
 impl Cluster {
     pub fn history(&self) -> &History {
         &self.history
@@ -46,6 +54,18 @@ impl Cluster {
         let least_refused = if self.history.is_sound() { Access::Write } else { Access::Read };
         let doubt = self.history.doubt().filter(|_| access >= least_refused);
         doubt.map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
+    }
+
+    /// Sets how many bytes of new work the keepers can take.
+    pub fn note_room_in_tails(&mut self, room: u64) {
+        if std::mem::replace(&mut self.room_in_tails, room) > 0 && room == 0 {
+            warn!("no node has room for a copy of the catalogue, so no work is taken or ends until one has");
+        }
+    }
+
+    /// Fails unless the keepers can take so many `bytes`.
+    pub fn check_room_in_tails(&self, bytes: u64) -> Result<()> {
+        if bytes <= self.room_in_tails { Ok(()) } else { Err(no_room_in_tails()) }
     }
 
     /// See [`History::check_not_lost`].

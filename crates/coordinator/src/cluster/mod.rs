@@ -65,7 +65,7 @@ use phantom_api::{Result, Status};
 use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, RunId, Term};
 
-pub use self::history::Access;
+pub use self::history::{Access, no_room_in_tails};
 use self::restless::Restless;
 use crate::Config;
 use crate::activity::Activity;
@@ -119,6 +119,8 @@ pub struct Cluster {
     awaits_loads_since: Option<Duration>,
     /// The latest visible stamp, and the bytes that have been written since its write.
     unstamped: (Option<RunId>, usize),
+    /// How many bytes of new work the keepers can take.
+    room_in_tails: u64,
     /// Whether a node has listed garbage while there was doubt about the catalogue.
     has_spared_garbage: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
@@ -168,6 +170,7 @@ impl Cluster {
             reviewed_at: now,
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
+            room_in_tails: u64::MAX,
             has_spared_garbage: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),

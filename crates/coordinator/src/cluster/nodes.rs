@@ -87,7 +87,8 @@ impl Cluster {
                 self.cx.send(session, Order::Found(found));
             }
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
-            Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::Permit(_) => {}
+            Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
+            Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {

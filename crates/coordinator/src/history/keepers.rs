@@ -9,7 +9,9 @@
 //! It drops only writes that are older than its base, so it does not matter how far etcd goes back. After a gap it counts for
 //! no write until it has its base. One whose disk has no room for a base is still sent the writes, but another is appointed
 //! beside it, and it counts only if no keeper has room. A write goes without a keeper only if every node has failed since it was
-//! committed.
+//! committed. [`room`] sees to it that such a write confirms no new work.
+
+mod room;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
@@ -18,6 +20,7 @@ use phantom_api::Process;
 use phantom_catalogue::{Base, BasePart, Stretch, Tail};
 use phantom_protocol::RunId;
 
+use self::room::Holding;
 use crate::ids::SessionId;
 use crate::tables::records::Voter;
 
@@ -60,6 +63,10 @@ pub struct Keepers {
     forgiven_at: Option<RunId>,
     /// The latest stamp when they were forgiven before that. Every node has failed since, so its write waits for no further try.
     given_up: Option<RunId>,
+    /// What each node has said of its tail, keeper or not.
+    holdings: BTreeMap<SessionId, Holding>,
+    /// For each machine, the latest stamp whose write a keeper there has had together with a base.
+    recoverable: BTreeMap<String, Option<RunId>>,
 }
 
 /// How many steps of the tail, and the latest stamp whose write is among them.
@@ -221,6 +228,7 @@ impl Keepers {
         is_up: impl Fn(SessionId) -> bool,
         candidates: impl Iterator<Item = Candidate<'a>> + Clone,
     ) {
+        self.holdings.retain(|&session, _| is_up(session));
         self.keepers.retain(|&session, keeper| {
             is_up(session) && !(keeper.may_be_forgiven() && now > keeper.since + RETRY)
         });
@@ -281,6 +289,9 @@ impl Keepers {
         let Some(stamp) = self.stamp else { return Vec::new() };
         let mut supplies = Vec::new();
         for (&session, keeper) in &mut self.keepers {
+            if let Some(holding) = self.holdings.get(&session) {
+                keeper.resume_if_cramped(holding, tail);
+            }
             supplies.extend(keeper.next_writes(tail, stamp, now).map(|part| (session, part)));
             if are_back {
                 supplies.extend(keeper.next_of_base(tail, now).map(|part| (session, part)));
@@ -327,6 +338,7 @@ impl Keepers {
                 if !keeper.lacks_base {
                     self.kept = self.kept.max(progress);
                 }
+                self.note_kept(session, &keeper);
             } else {
                 keeper.standing = Standing::Failed;
                 keeper.failed_at = self.stamp;
@@ -380,10 +392,10 @@ impl Keepers {
         self.keepers.values().filter(|keeper| keeper.standing == Standing::Active)
     }
 
-    /// Keepers without a base take no place, but there is a limit to them.
+    /// Keepers without a base take no place, but there is a limit to them. There is none until two could take any write.
     fn has_place(&self) -> bool {
-        self.active().filter(|keeper| !keeper.lacks_base).count() < KEEPERS
-            && self.active().count() < 2 * KEEPERS
+        let with_base = self.active().filter(|keeper| !keeper.lacks_base).count();
+        self.count_roomy() < 2 || (with_base < KEEPERS && self.active().count() < 2 * KEEPERS)
     }
 
     fn is_in_one_rack(&self) -> bool {

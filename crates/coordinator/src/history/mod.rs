@@ -166,6 +166,12 @@ impl History {
         voters.find(|voter| voter.machine == place.machine).or(Some(place))
     }
 
+    /// The host's machine, unless the cluster has come down to that one.
+    pub fn machine_to_outlast(&self) -> Option<&str> {
+        let machine = self.host()?.machine.as_str();
+        self.quorum.sets().last()?.iter().any(|voter| voter.machine != machine).then_some(machine)
+    }
+
     /// Whether this node may not leave yet. Once a list of voters without it is acknowledged, other keepers have taken its place too.
     pub fn depends_on(&self, node: &str) -> bool {
         !self.quorum.is_list_acknowledged() || self.quorum.sets().iter().any(|set| set.get(node).is_some())

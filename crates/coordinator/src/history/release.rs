@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use phantom_catalogue::Tail;
-use phantom_protocol::{Order, Report, RunId};
+use phantom_protocol::{NodeHello, Order, Report, RunId};
 
 use super::keepers::{Candidate, Keepers, PATIENCE, Part};
 use super::{History, is_news};
@@ -28,6 +28,8 @@ pub struct Commit {
 #[derive(Default)]
 pub struct Release {
     keepers: Keepers,
+    /// It is absent while no node is up that could be a keeper. The voters then decide whether writes go on.
+    room: Option<u64>,
     /// Stamps and leases, with the stamp whose write the keepers must have and the time of its commit. The oldest is first.
     unkept: VecDeque<(Option<RunId>, Duration, Orders)>,
     /// All other orders, with the stamp that must be acknowledged.
@@ -46,15 +48,38 @@ impl Release {
         }
     }
 
-    /// Takes in what a keeper says, and says whether this report was such.
+    /// Takes in what a calling node says of its tail.
+    pub fn note_hello(&mut self, session: SessionId, hello: &NodeHello) {
+        self.keepers.note_tail(session, hello.kept);
+        self.keepers.note_room(session, hello.tail_room);
+    }
+
+    /// Takes in what a node says, and says whether the keepers must be supplied anew for it.
     pub fn hear(&mut self, session: SessionId, report: &Report, now: Duration) -> bool {
         match *report {
+            Report::Heartbeat(vitals) => self.keepers.note_room(session, vitals.tail_room),
+            Report::TailRoom(room) => self.keepers.note_room(session, Some(room)),
             Report::LacksBase => self.keepers.note_lack_of_base(session),
             Report::WantsBase => self.keepers.renew_base(session),
             Report::Kept(is_kept) => self.keepers.hear(session, is_kept, now),
-            _ => return false,
+            _ => {}
         }
-        true
+        matches!(report, Report::LacksBase | Report::WantsBase | Report::Kept(_))
+    }
+
+    /// How many bytes of new work could be given back if the store were lost, as of the last supply.
+    pub fn room(&self) -> u64 {
+        self.room.unwrap_or(u64::MAX)
+    }
+
+    /// Whether a keeper has said, on taking this stamp's write, that it has room for so many `bytes`.
+    pub fn has_room_after(&self, stamp: Option<RunId>, bytes: u64, history: &History) -> bool {
+        self.keepers.has_room_after(stamp, bytes, history.machine_to_outlast())
+    }
+
+    /// Whether this stamp's write could be given back.
+    pub fn is_recoverable(&self, stamp: Option<RunId>, history: &History) -> bool {
+        self.keepers.is_recoverable(stamp, history.machine_to_outlast())
     }
 
     /// Replaces the keepers that are gone or silent from the `candidates`, and returns the next of what each lacks.
@@ -66,8 +91,15 @@ impl Release {
         candidates: impl Iterator<Item = Candidate<'a>> + Clone,
         now: Duration,
     ) -> Vec<(SessionId, Part)> {
-        self.keepers.review(now, is_up, candidates);
-        self.keepers.supply(tail, history.is_sound(), now)
+        self.keepers.review(now, is_up, candidates.clone());
+        if self.room() == 0 {
+            self.keepers.hurry_a_base(now);
+        }
+        let supplies = self.keepers.supply(tail, history.is_sound(), now);
+        let excluded = history.machine_to_outlast();
+        let apart = candidates.filter(|(_, process)| Some(process.machine.as_str()) != excluded);
+        self.room = self.keepers.room(tail, apart);
+        supplies
     }
 
     /// The stamps and leases whose writes so many `machines` keep. If keepers are silent, so may their replacements be, and those are

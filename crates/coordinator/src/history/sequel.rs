@@ -56,7 +56,7 @@ impl History {
 }
 
 /// The records of a table that these changes write.
-fn written<R: Record>(changes: &[Change]) -> impl Iterator<Item = R> {
+pub(super) fn written<R: Record>(changes: &[Change]) -> impl Iterator<Item = R> {
     let is_of_table = |name: &str| name.split_once('/').is_some_and(|(table, _)| table == R::TABLE);
     changes.iter().filter_map(move |change| match change {
         Change::Put(name, value) if is_of_table(name) => serde_json::from_slice(value).ok(),

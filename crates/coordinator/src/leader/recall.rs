@@ -75,6 +75,7 @@ impl Leadership {
             }
         }
         let orders = state.release.take_kept(state.cluster.history().host(), members.copies(), now);
+        state.cluster.note_room_in_tails(state.release.room());
         state.cluster.note_sent(&orders);
         state.send(orders);
         state.send_acknowledged();

@@ -30,7 +30,7 @@ use phantom_storage::Object;
 pub use self::grants::Grants;
 pub use self::jobs::Jobs;
 use self::loads::AcceptedLoads;
-pub use self::quotas::{Quotas, no_room};
+pub use self::quotas::{Quotas, bytes_of_write, no_room};
 pub use self::receipts::{Receipts, Ticket};
 pub use self::records::Subject;
 use self::records::{

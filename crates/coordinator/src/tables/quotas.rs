@@ -29,6 +29,11 @@ const ROW_BYTES: u64 = 8;
 /// So many bytes of the reason why a job has failed are kept for any user.
 const SHORT_REASON: usize = 256;
 
+/// About the size of a write that has the records of these jobs, and one other.
+pub fn bytes_of_write<'a>(lines: impl IntoIterator<Item = &'a JobLine>) -> u64 {
+    RECORD_BYTES + lines.into_iter().map(|line| line.bytes() + RECORD_BYTES).sum::<u64>()
+}
+
 /// The refusal of new work by a catalogue whose store is nearly full.
 pub fn no_room() -> Error {
     ErrorKind::OverQuota.because(

@@ -77,6 +77,7 @@ impl<'a> Monitor<'a> {
         Vitals {
             memory: self.node.workers.memory_usage(),
             free_space: *self.node.free_space.lock(),
+            tail_room: self.node.keeping.room(),
             cores: self.node.workers.usable_cores(),
             clock: self.node.witness.clock(),
             was_stalled: self.stalls.take_finding(),

@@ -16,6 +16,8 @@ use super::{Disk, File, FreeSpace};
 pub enum Fault {
     /// Files can be neither made nor lengthened.
     Full,
+    /// The same, and it says that no byte is free.
+    VisiblyFull,
     /// It takes every write, but says that only this many bytes are free.
     NearlyFull(u64),
     /// An fsync fails and, as on Linux, forgets the writes that it could not save.
@@ -139,7 +141,8 @@ impl State {
     }
 
     fn check_room(&self) -> io::Result<()> {
-        if self.fault == Some(Fault::Full) { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
+        let is_full = matches!(self.fault, Some(Fault::Full | Fault::VisiblyFull));
+        if is_full { Err(io::ErrorKind::StorageFull.into()) } else { Ok(()) }
     }
 
     fn check_sync(&self) -> io::Result<()> {
@@ -194,7 +197,11 @@ impl Disk for MemoryDisk {
     }
 
     fn free_space(&self) -> Option<FreeSpace> {
-        let Some(Fault::NearlyFull(bytes)) = self.0.lock().fault else { return None };
+        let bytes = match self.0.lock().fault? {
+            Fault::NearlyFull(bytes) => bytes,
+            Fault::VisiblyFull => 0,
+            _ => return None,
+        };
         Some(FreeSpace { device: 0, bytes })
     }
 }

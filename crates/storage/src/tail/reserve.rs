@@ -10,7 +10,35 @@ use crate::disk::{Disk, File};
 const RESERVE: &str = "tail.reserve";
 const RESERVE_BYTES: usize = 256 << 10;
 
+/// What a tail can still take.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct TailRoom {
+    /// What the disk has free, if it says.
+    pub free: Option<u64>,
+    /// What the newest file has beyond its notes.
+    unused: u64,
+    has_reserve: bool,
+}
+
+impl TailRoom {
+    /// How many bytes may be added for new work, if that is known. Half of the reserve is left for removals.
+    pub fn for_new_work(self) -> Option<u64> {
+        let half = RESERVE_BYTES as u64 / 2;
+        let room = self.free?.saturating_add(self.unused);
+        Some(if self.has_reserve { room.max(half) } else { room.saturating_sub(half) })
+    }
+}
+
 impl Tail {
+    pub fn room(&self, disk: &dyn Disk) -> TailRoom {
+        let unused = self.open.as_ref().and_then(|(file, end)| file.size().ok()?.checked_sub(*end));
+        TailRoom {
+            free: disk.free_space().map(|free| free.bytes),
+            unused: unused.unwrap_or(0),
+            has_reserve: self.has_reserve,
+        }
+    }
+
     /// Puts room by, unless there is some or the disk has little. Its last bytes are for the removals that free it.
     pub(super) fn fill_reserve(&mut self, disk: &dyn Disk) {
         let is_whole = |file: Box<dyn File>| file.size().is_ok_and(|size| size == RESERVE_BYTES as u64);

@@ -3,7 +3,8 @@
 use std::fmt::Debug;
 
 use phantom_simulation::{
-    members_of_the_store_diverge, replaced_coordinator_answers, store_forgets_while_disks_are_full,
+    batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
+    new_leader_removes_on_full_disks, replaced_coordinator_answers, store_forgets_while_disks_are_full,
     store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,
 };
 
@@ -22,6 +23,21 @@ fn a_batch_that_is_taken_after_a_tail_has_rotted_outlives_the_coordinators_machi
 #[test]
 fn a_batch_that_is_taken_while_every_disk_is_full_is_given_back() {
     check(store_forgets_while_disks_are_full, ["job", "later"]);
+}
+
+#[test]
+fn full_disks_take_only_the_batches_that_they_can_give_back() {
+    check(batches_outgrow_the_reserve, [""; 0]);
+}
+
+#[test]
+fn a_batch_that_no_keeper_has_taken_is_not_confirmed() {
+    check(batch_is_confirmed_without_a_tail, false);
+}
+
+#[test]
+fn a_new_leaders_removal_on_full_disks_is_given_back() {
+    check(new_leader_removes_on_full_disks, ["large", "small"]);
 }
 
 #[test]

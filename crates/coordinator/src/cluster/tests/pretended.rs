@@ -165,6 +165,7 @@ impl Rig {
             epoch: Epoch(0),
             stamp: self.stamps[node],
             kept: None,
+            tail_room: None,
             clock: self.now,
             leased_at: self.leases.get(&node).copied(),
             has_leader: false,

@@ -357,6 +357,7 @@ impl World {
             epoch: Term(node.disk.term).first_epoch(),
             stamp: node.stamp_shown(),
             kept: None,
+            tail_room: None,
             clock: self.now,
             leased_at: node.leased_at,
             has_leader: node.session.is_some_and(|(leader, _)| leader != last),

@@ -1,0 +1,128 @@
+//! What the nodes' tails can still take, and what they could give back.
+//!
+//! Removals must work on full disks, so their stamps go out even if no keeper has their writes. New work is therefore taken
+//! only while some node has room for it, and confirmed only once a keeper has it together with a base. With the embedded store, that
+//! node must be apart from the store's machine.
+//!
+//! A new keeper is usually sent the leader's whole tail. One that may have no room for that is sent only what it lacks.
+
+use std::time::Duration;
+
+use phantom_catalogue::{Change, Tail};
+use phantom_protocol::RunId;
+
+use super::{Candidate, Keeper, Keepers, Standing};
+use crate::history::sequel::written;
+use crate::ids::SessionId;
+use crate::tables::records::RootRecord;
+
+/// A node is cramped unless it has this much room beside the leader's whole tail.
+const ELBOW_ROOM: u64 = 1 << 20;
+/// No write is larger.
+const AMPLE_ROOM: u64 = 64 << 20;
+/// While new work waits for a keeper with a base, one of them is sent a base this often.
+const URGENT_BASE_RETRY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub(super) struct Holding {
+    /// How many bytes of new work its tail could take, if it knows.
+    room: Option<u64>,
+    /// The latest stamp whose write it had when it joined.
+    stamp: Option<RunId>,
+    /// How many of this leader's steps it has kept since.
+    steps: u64,
+}
+
+impl Holding {
+    fn is_cramped(&self, tail: &Tail) -> bool {
+        self.room.is_some_and(|room| room < tail.bytes() as u64 + ELBOW_ROOM)
+    }
+
+    fn steps_of(&self, tail: &Tail) -> u64 {
+        let Some(stamp) = self.stamp.filter(|_| self.steps == 0) else { return self.steps };
+        tail.steps_before(|change: &Change| {
+            let root = written::<RootRecord>(std::slice::from_ref(change)).next()?;
+            Some(root.history.latest() < Some(stamp))
+        })
+    }
+}
+
+impl Keeper {
+    /// Spares a new keeper the steps that it should have. Those may have rotted, so it is not relied on until it has a base.
+    pub(super) fn resume_if_cramped(&mut self, holding: &Holding, tail: &Tail) {
+        if self.sent.steps == 0 && holding.is_cramped(tail) {
+            self.sent.steps = holding.steps_of(tail);
+            self.lacks_base |= self.sent.steps > 0;
+        }
+    }
+}
+
+impl Keepers {
+    /// Takes a joining node's word on the latest write that it has kept.
+    pub fn note_tail(&mut self, session: SessionId, stamp: Option<RunId>) {
+        self.holdings.entry(session).or_default().stamp = stamp;
+    }
+
+    pub fn note_room(&mut self, session: SessionId, room: Option<u64>) {
+        self.holdings.entry(session).or_default().room = room;
+    }
+
+    pub(super) fn note_kept(&mut self, session: SessionId, keeper: &Keeper) {
+        let holding = self.holdings.entry(session).or_default();
+        holding.steps = holding.steps.max(keeper.kept.steps);
+        if !keeper.lacks_base {
+            let latest = self.recoverable.entry(keeper.machine.clone()).or_default();
+            *latest = keeper.kept.stamp.max(*latest);
+        }
+    }
+
+    /// Whether some machine but the `excluded` has had all that it takes to give this stamp's write back.
+    pub fn is_recoverable(&self, stamp: Option<RunId>, excluded: Option<&str>) -> bool {
+        self.recoverable.iter().any(|(machine, &kept)| kept >= stamp && Some(machine.as_str()) != excluded)
+    }
+
+    /// The most bytes of new work that any of the `candidates` may be able to keep, unless there is none.
+    pub fn room<'a>(&self, tail: &Tail, candidates: impl Iterator<Item = Candidate<'a>>) -> Option<u64> {
+        let room_of = |(session, _): Candidate| {
+            let holding = self.holdings.get(&session);
+            let is_unable = self.keepers.get(&session).is_some_and(|keeper| match keeper.standing {
+                // It is tried again for the next write, but must first make up for those that it has missed.
+                Standing::Failed => holding.is_some_and(|holding| holding.is_cramped(tail)),
+                _ => keeper.lacks_base,
+            });
+            if is_unable { 0 } else { holding.and_then(|holding| holding.room).unwrap_or(u64::MAX) }
+        };
+        candidates.map(room_of).max()
+    }
+
+    /// Whether a keeper on some machine but the `excluded` has taken this stamp's write, and has room for so many `bytes` more.
+    pub fn has_room_after(&self, stamp: Option<RunId>, bytes: u64, excluded: Option<&str>) -> bool {
+        self.keepers.iter().any(|(&session, keeper)| {
+            keeper.kept.stamp >= stamp
+                && Some(keeper.machine.as_str()) != excluded
+                && self.can_take(session, bytes)
+        })
+    }
+
+    fn can_take(&self, keeper: SessionId, bytes: u64) -> bool {
+        let room = self.holdings.get(&keeper).and_then(|holding| holding.room);
+        !self.keepers[&keeper].lacks_base && room.is_none_or(|room| room >= bytes)
+    }
+
+    /// How many active keepers have a base, and room for any write.
+    pub(super) fn count_roomy(&self) -> usize {
+        let active = self.keepers.iter().filter(|(_, keeper)| keeper.standing == Standing::Active);
+        active.filter(|&(&session, _)| self.can_take(session, AMPLE_ROOM)).count()
+    }
+
+    /// Has the keepers that lack a base take turns at trying another.
+    pub fn hurry_a_base(&mut self, now: Duration) {
+        if self.active().all(|keeper| now >= keeper.based_at + URGENT_BASE_RETRY && keeper.base.is_none()) {
+            let lacking =
+                self.keepers.values_mut().filter(|it| it.standing == Standing::Active && it.lacks_base);
+            if let Some(keeper) = lacking.min_by_key(|keeper| keeper.based_at) {
+                keeper.allowance = 0;
+            }
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! Requests that add to the catalogue. They are taken only while the [keepers](crate::history) have room, and confirmed only if the
+//! nodes could give them back.
+
+use phantom_api::Result;
+use phantom_protocol::{Hello, RunId};
+
+use super::{Leadership, stamped};
+use crate::cluster::{Cluster, no_room_in_tails};
+use crate::ids::SessionId;
+
+/// A keeper's reserve takes this much even if its disk has filled since it last spoke.
+const SMALL_BYTES: u64 = 32 << 10;
+
+impl Leadership {
+    /// As [`Self::write`], for a request that adds about so many `bytes` and draws its own stamp.
+    pub async fn add<T>(&self, bytes: u64, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        let acknowledged = self.state.lock().cluster.history().acknowledged();
+        if bytes > SMALL_BYTES || self.check_recoverable(acknowledged).is_err() {
+            // A write that no keeper takes is in the way of all later ones. A bare stamp has them try, and measure their room.
+            let (_, stamp) = self.add_at_once(bytes, stamped(|_| Ok(()))).await?;
+            let state = self.state.lock();
+            if !state.release.has_room_after(stamp, bytes, state.cluster.history()) {
+                return Err(no_room_in_tails());
+            }
+        }
+        self.add_at_once(bytes, request).await.map(|(answer, _)| answer)
+    }
+
+    /// Lets a caller in, or turns it away.
+    pub fn greet(&self, session: SessionId, hello: Hello) {
+        let mut state = self.state.lock();
+        if let Hello::Node(hello) = &hello {
+            state.release.note_hello(session, hello);
+        }
+        self.act_on(&mut state, |cluster| cluster.hello(session, hello));
+    }
+
+    /// Returns the write's stamp too.
+    async fn add_at_once<T>(
+        &self,
+        bytes: u64,
+        request: impl FnOnce(&mut Cluster) -> Result<T>,
+    ) -> Result<(T, Option<RunId>)> {
+        let add = |cluster: &mut Cluster| {
+            cluster.check_room_in_tails(bytes)?;
+            Ok((request(cluster)?, cluster.history().visible()))
+        };
+        let (answer, stamp) = self.write(add).await?;
+        self.check_recoverable(stamp).map(|()| (answer, stamp))
+    }
+
+    fn check_recoverable(&self, stamp: Option<RunId>) -> Result<()> {
+        let state = self.state.lock();
+        let is_recoverable = stamp.is_none() || state.release.is_recoverable(stamp, state.cluster.history());
+        if is_recoverable { Ok(()) } else { Err(no_room_in_tails()) }
+    }
+}
