@@ -104,6 +104,9 @@ pub async fn record_cluster(node: &Context, cluster: ClusterId) -> bool {
     if let Err(error) = node.witness.join(&node.store, cluster).await {
         warn!(%error, "cannot write down the cluster's id");
     }
+    if let Err(error) = node.witness.forget_drain_of_others(&node.store, &node.config.process.id).await {
+        warn!(%error, "cannot write down that this node has a new name");
+    }
     let names_another = node.store.number(CLUSTER).is_some_and(|own| own != cluster.0);
     if names_another {
         sleep(AFTER_REFUSAL).await;
@@ -131,6 +134,7 @@ async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::
         kept: node.store.number(keeping::KEPT).map(RunId),
         tail_room: node.keeping.room(),
         milestones: node.witness.milestones(&node.store),
+        drained_at: node.witness.drained_at(&node.store, &node.config.process.id),
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
         is_disk_hung,

@@ -150,6 +150,11 @@ async fn follow_leaders(node: &Arc<Context>, mut next: Option<leader::Connection
             Ending::Retired => None,
         };
     }
+    // A node is often drained because its disk hangs, and must exit all the same.
+    let note = node.witness.note_drain(&node.store, &node.config.process.id);
+    if !matches!(tokio::time::timeout(node.config.failure_timeout, note).await, Ok(Ok(()))) {
+        tracing::warn!("cannot write down that this node has been drained");
+    }
 }
 
 impl Node {

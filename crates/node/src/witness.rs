@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::{ClusterId, Milestones, RunId};
+use phantom_protocol::{ClusterId, Milestones, Roll, RunId};
 use phantom_storage::{Result, Store};
 use tokio::time::Instant;
 
@@ -14,8 +14,12 @@ use crate::leader::CLUSTER;
 const STAMP: &str = "stamp";
 const REVOCATION: &str = "revocation";
 const LAST_ID: &str = "last_id";
+const ROLL: &str = "roll";
 /// It is zero until the cluster is used. A disk that has a stamp without it is from before it was noted.
 const FIRST_USE: &str = "first_use";
+/// The stamp that it had when it was drained, and the checksum of its name then.
+const DRAINED_AT: &str = "drained_at";
+const DRAINED_AS: &str = "drained_as";
 
 pub struct Witness {
     started: Instant,
@@ -52,6 +56,30 @@ impl Witness {
             first_use: first_use.filter(|&time| time > 0),
             revocation: store.number(REVOCATION).map(RunId),
             last_id: store.number(LAST_ID).unwrap_or(0),
+            roll: store.number(ROLL).map(Roll).unwrap_or_default(),
+        }
+    }
+
+    /// The stamp that it had when it was drained, if it was under this `name`.
+    pub fn drained_at(&self, store: &Store, name: &str) -> Option<RunId> {
+        store.number(DRAINED_AT).filter(|_| store.number(DRAINED_AS) == Some(number_of(name))).map(RunId)
+    }
+
+    /// Writes down that it has been drained, for a catalogue that is restored from an earlier backup.
+    pub async fn note_drain(&self, store: &Store, name: &str) -> Result<()> {
+        let Some(stamp) = self.stamp(store).filter(|_| self.drained_at(store, name).is_none()) else {
+            return Ok(());
+        };
+        self.forget_drain_of_others(store, name).await?;
+        store.raise(DRAINED_AT, stamp.0).await?;
+        store.raise(DRAINED_AS, number_of(name)).await
+    }
+
+    /// Forgets that it was drained under any but this `name`.
+    pub async fn forget_drain_of_others(&self, store: &Store, name: &str) -> Result<()> {
+        match store.number(DRAINED_AS) {
+            Some(other) if other != number_of(name) => store.remove_numbers(&[DRAINED_AT, DRAINED_AS]).await,
+            _ => Ok(()),
         }
     }
 
@@ -59,7 +87,11 @@ impl Witness {
     pub async fn join(&self, store: &Store, cluster: ClusterId) -> Result<()> {
         if store.number(CLUSTER).is_some_and(|own| own != cluster.0) {
             let _turn = self.writing.lock().await;
-            store.remove_numbers(&[CLUSTER, STAMP, KEPT, REVOCATION, LAST_ID, FIRST_USE]).await?;
+            store
+                .remove_numbers(&[
+                    CLUSTER, STAMP, KEPT, REVOCATION, LAST_ID, FIRST_USE, ROLL, DRAINED_AT, DRAINED_AS,
+                ])
+                .await?;
             *self.stamp.lock() = None;
             *self.leased_at.lock() = None;
         }
@@ -76,10 +108,15 @@ impl Witness {
         let _turn = self.writing.lock().await;
         store.raise(FIRST_USE, milestones.first_use.unwrap_or(0)).await?;
         store.raise(LAST_ID, milestones.last_id).await?;
+        store.raise(ROLL, milestones.roll.0).await?;
         if let Some(revocation) = milestones.revocation {
             store.raise(REVOCATION, revocation.0).await?;
         }
         let Some(stamp) = *self.stamp.lock() else { return Ok(()) };
         store.raise(STAMP, stamp.0).await
     }
+}
+
+fn number_of(name: &str) -> u64 {
+    phantom_runtime::checksum(name.as_bytes()).into()
 }

@@ -38,7 +38,7 @@ pub use order::{
 };
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{
-    Answer, Answers, Event, Fault, Hello, Milestones, NodeHello, Report, SilentMount, check_sampled_ids,
+    Answer, Answers, Event, Fault, Hello, Milestones, NodeHello, Report, Roll, SilentMount, check_sampled_ids,
 };
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};

@@ -23,6 +23,8 @@ pub enum Hello {
     Node(NodeHello),
     /// From a standby coordinator. It sends nothing else but [`Report::Callers`], as its heartbeats.
     Standby(Process),
+    /// From a coordinator that has taken over this cluster's embedded catalogue, to the one that led it last. It says no more.
+    Successor(ClusterId),
 }
 
 /// Who a node is, and what it has.
@@ -56,6 +58,8 @@ pub struct NodeHello {
     pub has_leader: bool,
     /// The furthest that came with a stamp.
     pub milestones: Milestones,
+    /// Its highest stamp when it was first told that it had been drained, unless it has joined under another name since.
+    pub drained_at: Option<RunId>,
     /// How its last process crashed. A kill or a loss of power is no crash.
     pub crash: Option<String>,
     /// Whether its disk hangs. It then lists nothing, and asks only for that to be known.
@@ -81,6 +85,24 @@ pub struct Milestones {
     pub revocation: Option<RunId>,
     /// The highest id of a job or a batch.
     pub last_id: u64,
+    /// The latest count of the nodes.
+    pub roll: Roll,
+}
+
+/// How many nodes could vote, as of some change of those nodes or of the voters. A later one is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Roll(pub u64);
+
+impl Roll {
+    /// The one after this, with so many nodes.
+    pub fn next(self, nodes: u32) -> Self {
+        Self(((self.0 >> 32) + 1) << 32 | u64::from(nodes))
+    }
+
+    /// How many it counts.
+    pub fn nodes(self) -> u32 {
+        self.0 as u32
+    }
 }
 
 impl Milestones {

@@ -6,7 +6,7 @@ from .cluster import BINARY, SCRATCH, Client
 from .machines import CREDENTIALS
 
 HTTP_PORTS = (7400, 7420)
-"""Of the two coordinators that every node calls. Each takes nodes on the next port."""
+"""Of the two coordinators that nodes call. Each takes nodes on the next port."""
 
 
 class Loopback:
@@ -24,9 +24,9 @@ class Loopback:
         ports = [f"--http-port={HTTP_PORTS[number]}", f"--port={HTTP_PORTS[number] + 1}"]
         return self._start("coordinator", f"coordinator-{number}", machine, ports)
 
-    def start_node(self, machine: str) -> subprocess.Popen[bytes]:
+    def start_node(self, machine: str, coordinators: tuple[int, ...] = (0, 1)) -> subprocess.Popen[bytes]:
         """Its name, and that of its folder in `SCRATCH`, is the machine's."""
-        join = [f"--join=127.0.0.1:{port + 1}" for port in HTTP_PORTS]
+        join = [f"--join=127.0.0.1:{HTTP_PORTS[number] + 1}" for number in coordinators]
         return self._start("node", machine, machine, ["--threads=1", *join])
 
     def _start(self, role: str, name: str, machine: str, flags: list[str]) -> subprocess.Popen[bytes]:

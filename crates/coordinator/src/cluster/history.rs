@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use phantom_api::{Error, ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{Milestones, NodeHello, Order, RunId};
+use phantom_protocol::{ClusterId, Milestones, NodeHello, Order, RunId};
 use tracing::warn;
 
 use super::Cluster;
@@ -86,6 +86,7 @@ impl Cluster {
         if hello.cluster != Some(self.tables.root.cluster()) && hello.is_unbound() {
             hello.cluster = None;
             hello.stamp = None;
+            hello.drained_at = None;
             hello.milestones = Milestones::default();
         }
     }
@@ -110,6 +111,13 @@ impl Cluster {
     /// See [`History::review_touch`].
     pub fn review_touch(&mut self) {
         self.history.review_touch(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// See [`History::note_successor`].
+    pub(super) fn note_successor(&mut self, cluster: ClusterId) {
+        if cluster == self.tables.root.cluster() {
+            self.history.note_successor(&mut self.tables.root, &mut self.cx);
+        }
     }
 
     /// Notes that a node has been seen not to run.
@@ -166,6 +174,9 @@ impl Cluster {
         let up = roster.up().filter_map(|node| attendee(roster, node));
         let are_back = self.members.is_assembled();
         let has_room = !self.tables.room.is_exhausted;
+        let may_vote = |&node: &NodeId| !roster.process(node).spot && !roster.is_draining(node);
+        let nodes = roster.up().chain(roster.down()).filter(may_vote).count();
+        self.history.take_census(nodes as u32, self.tables.tokens.iter().next().is_some());
         self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
         let is_ambiguous = self.tables.root.latest_stamp().is_some_and(|it| roster.would_seem_drained(it));
         if is_ambiguous && self.history.is_sound() {

@@ -27,6 +27,10 @@ impl Cluster {
             Hello::Standby(process) => {
                 return self.coordinators.connect(session, process, &mut self.cx);
             }
+            Hello::Successor(cluster) => {
+                self.note_successor(cluster);
+                return self.cx.hang_up(session);
+            }
             Hello::Node(hello) => hello,
         };
         self.coordinators.note_own_caller(&hello.process.id);

@@ -12,11 +12,13 @@
 //! - [`pending`] says which answers must wait for a write;
 //! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue;
 //! - [`strangers`] tells a new cluster from one that has lost its catalogue altogether;
+//! - [`census`] has a restored catalogue wait for those who may have voted since its backup;
 //! - [`touch`] shows that a leader with the embedded store has not been replaced.
 //!
 //! The rules are the same for both stores. The embedded one is on one machine, its *host*, so each write must also be kept
 //! elsewhere. And that store is old only if the host's disk is, so until it is seen to have gone back no other disk is suspected.
 
+mod census;
 mod keepers;
 mod pending;
 mod proof;
@@ -39,8 +41,10 @@ use bytes::Bytes;
 use phantom_api::{ErrorKind, Process, Result};
 use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{Order, RunId};
+use phantom_transport::Address;
 use tracing::{info, warn};
 
+use self::census::Census;
 pub use self::keepers::{Content, Part};
 pub use self::pending::{Pending, Scope};
 use self::quorum::Quorum;
@@ -75,6 +79,8 @@ pub struct Setting {
     /// Where that runs.
     pub place: Voter,
     pub folder: String,
+    /// Where nodes reach it.
+    pub address: Address,
     /// On how many machines everything is stored.
     pub copies: usize,
     pub failure_timeout: Duration,
@@ -85,6 +91,7 @@ impl Setting {
         Self {
             place: Voter::of(&config.process),
             folder: config.process.dir.clone(),
+            address: config.address.clone(),
             copies: config.copies,
             failure_timeout: config.failure_timeout,
         }
@@ -129,6 +136,7 @@ pub struct History {
     turnout: Turnout,
     strangers: Strangers,
     touch: Touch,
+    census: Census,
     setting: Setting,
     /// Whether the store is apart from the coordinator's machine.
     is_shared: bool,
@@ -274,7 +282,8 @@ impl History {
             quorum: Quorum::new(listed, root.latest_stamp()),
             turnout: Turnout::default(),
             strangers: Strangers::default(),
-            touch: Touch::default(),
+            touch: Touch::new(contents),
+            census: Census::default(),
             setting,
             is_shared: false,
             is_recovering: contents.contains_key(RECOVERING),
@@ -294,6 +303,7 @@ impl History {
     /// original may still have its leader.
     pub fn note_store(&mut self, is_shared: bool, cx: &mut Context) {
         self.is_shared = is_shared;
+        self.record_address(cx);
         let home =
             Bytes::from(serde_json::json!([self.setting.place.machine, self.setting.folder]).to_string());
         if is_shared || self.last_home.as_ref() == Some(&home) {
@@ -377,6 +387,9 @@ impl History {
         }
         if self.strangers.machines() > 0 && self.own_machines() >= self.setting.copies {
             self.strangers.forget_silent(cx.now());
+        }
+        if self.is_sound() {
+            self.census.review(root);
         }
         if self.is_sound() && root.is_stamp_due() {
             self.stamp(root, cx);
@@ -506,6 +519,7 @@ impl History {
         if !self.quorum.is_stepping() {
             info!(voters = self.quorum.names().len(), "the voters have changed");
         }
+        self.census.call_roll(root);
         self.quorum.note_listed(root.draw_stamp(cx));
         self.turnout.send_stamp(|_| true, root, cx);
     }

@@ -92,6 +92,7 @@ impl History {
             return self.note_loss(Evidence::Stamp, stamp, hello, root);
         }
         self.touch.note_call(hello, now);
+        self.count_caller(hello, root);
         let longest_age = self.lease() - LEASE_MARGIN + (now - self.took_over_at);
         let testimony = match hello.leased_at {
             _ if hello.cluster.is_none() => Testimony::Blank,
@@ -99,6 +100,7 @@ impl History {
             None => Testimony::Restarted,
             // A lease proves something only if taking over has deposed the last leader, which may live on with its own store.
             Some(_) if self.is_recovering || (!self.is_shared && self.loss().is_some()) => Testimony::Current,
+            Some(_) if self.predecessor().is_some() => Testimony::Current,
             Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
             Some(_) => Testimony::Current,
         };
@@ -134,6 +136,10 @@ impl History {
     }
 
     pub(super) fn is_proven(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
+        self.is_vouched_for(testimonies) && self.census.awaited() == 0
+    }
+
+    fn is_vouched_for(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
         let sets = self.quorum.sets();
         if sets.is_empty() {
             return self.own_machines() > 0;
@@ -172,6 +178,11 @@ impl History {
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }
+            Standing::Unproven(testimonies) if self.is_vouched_for(testimonies) => Some(format!(
+                "too few machines have called this leader to show that no token was revoked after the backup: start {} more of \
+                 the nodes that the cluster had last; if they are gone for good, see `phantom catalogue accept-loss --help`",
+                self.census.awaited()
+            )),
             Standing::Unproven(testimonies) => Some(format!(
                 "too few machines have called this leader to show that the catalogue has not gone back{}: {}",
                 self.describe_step(),

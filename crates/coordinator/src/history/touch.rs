@@ -4,10 +4,14 @@
 //! and they must first have been without a leader for a while. So this one is *in touch* while half of the voters have lately been
 //! heard, or been seen not to run. If it ever loses touch, as when it is paused or cut off, it draws a stamp for which every answer
 //! waits. Only voters that have followed no other can acknowledge that.
+//!
+//! A voter that is seen not to run may have been started again on another port. So the catalogue says where it was last led, and a
+//! successor tells whoever listens there.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{NodeHello, RunId, heartbeat};
 use phantom_transport::Address;
 use tracing::warn;
@@ -19,9 +23,13 @@ use crate::tables::Root;
 
 /// The votes are not counted again for every event.
 const BETWEEN_COUNTS: Duration = Duration::from_millis(100);
+/// The name under which an embedded catalogue has the address of its last leader.
+const ADDRESS: &str = "address";
 
 #[derive(Default)]
 pub struct Touch {
+    /// The catalogue's [`ADDRESS`] when this leader took over.
+    last_address: Option<Address>,
     /// Where each node that has called this leader listens, and when it was last known to follow no other.
     nodes: BTreeMap<String, (Address, Duration)>,
     counted_at: Duration,
@@ -31,6 +39,12 @@ pub struct Touch {
 }
 
 impl Touch {
+    pub fn new(contents: &Contents) -> Self {
+        let last_address =
+            contents.get(ADDRESS).and_then(|text| str::from_utf8(text).ok()).map(Address::from);
+        Self { last_address, ..Self::default() }
+    }
+
     pub fn note_call(&mut self, hello: &NodeHello, now: Duration) {
         self.nodes.insert(hello.process.id.clone(), (hello.address.clone(), now));
     }
@@ -54,9 +68,33 @@ impl History {
         let is_lost = !self.has_touched_half(self.setting.failure_timeout / 2 + LEADERLESS, cx.now());
         if !std::mem::replace(&mut self.touch.is_lost, is_lost) && is_lost {
             warn!("this leader has been out of touch with most voters, and may have been replaced");
-            self.stamp(root, cx);
-            self.touch.stamp = self.visible;
+            self.lose_touch(root, cx);
         }
+    }
+
+    /// Takes another coordinator's word that it leads this catalogue. That may be a mere copy, which the voters do not follow.
+    pub fn note_successor(&mut self, root: &mut Root, cx: &mut Context) {
+        let has_half = self.quorum.sets().iter().all(|set| set.share_of(|it| self.turnout.is_up(it)).is_ge());
+        if !self.is_shared && self.is_sound() && !has_half && self.touch.stamp <= self.acknowledged() {
+            warn!("another coordinator leads this catalogue, and most voters may follow it");
+            self.lose_touch(root, cx);
+        }
+    }
+
+    /// Where an embedded catalogue was last led, if that leader may still run beside this one.
+    pub fn predecessor(&self) -> Option<&Address> {
+        self.touch.last_address.as_ref().filter(|&last| !self.is_shared && *last != self.setting.address)
+    }
+
+    pub(super) fn record_address(&self, cx: &mut Context) {
+        if !self.is_shared && self.touch.last_address.as_ref() != Some(&self.setting.address) {
+            cx.write(Change::Put(ADDRESS.into(), self.setting.address.to_string().into()));
+        }
+    }
+
+    fn lose_touch(&mut self, root: &mut Root, cx: &mut Context) {
+        self.stamp(root, cx);
+        self.touch.stamp = self.visible;
     }
 
     /// The stamp for which every answer waits, because this leader has been out of touch.

@@ -1,16 +1,20 @@
 //! What a leader does when it lacks nodes, since they may follow another whom its store does not show.
 
 use std::convert::Infallible;
+use std::io::ErrorKind::{ConnectionRefused, PermissionDenied};
 use std::time::Duration;
 
 use futures::future::join_all;
+use phantom_protocol::{Hello, Order, Report};
 use phantom_transport::Network;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Leadership;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
+/// How often a leader whom the nodes follow calls a predecessor that does not answer. One that is cut off loses touch by itself.
+const MOST_CALLS: usize = 200;
 
 impl Leadership {
     /// etcd's members serve different catalogues once their disks have been put back to different moments. So a leader for which
@@ -25,8 +29,41 @@ impl Leadership {
         }
     }
 
-    /// Looks whether silent voters still run. One that does not follows no other leader, so reads need not wait for it.
+    /// Sees to it that only one leader of an embedded catalogue answers.
     pub async fn keep_in_touch(&self, network: &Network) -> Infallible {
+        tokio::join!(self.watch_silent_voters(network), self.tell_predecessor(network)).0
+    }
+
+    /// The predecessor takes no notice while it has the voters, so it is told until they have vouched for this leader.
+    async fn tell_predecessor(&self, network: &Network) {
+        let Some(address) = self.state.lock().cluster.history().predecessor().cloned() else { return };
+        let hello = Report::Hello(Hello::Successor(self.peek(|view| view.tables.root.cluster())).into());
+        let tell = || async {
+            let (mut reports, mut orders) = network.session::<Report, Order>(&address).await?;
+            reports.send(&hello).await?;
+            // It hangs up once it has heard.
+            while orders.receive().await.is_ok() {}
+            std::io::Result::Ok(())
+        };
+        let mut calls = 0;
+        while calls < MOST_CALLS {
+            let is_sound = self.state.lock().cluster.history().is_sound();
+            match timeout(self.failure_timeout, tell()).await {
+                Ok(Ok(())) if is_sound => return,
+                // If it is started again, it must have the voters vouch for it.
+                Ok(Err(error))
+                    if matches!(error.kind(), ConnectionRefused | PermissionDenied) && is_sound =>
+                {
+                    return;
+                }
+                _ => calls += usize::from(is_sound),
+            }
+            sleep(BETWEEN_ROUNDS).await;
+        }
+    }
+
+    /// Looks whether silent voters still run. One that does not follows no other leader, so reads need not wait for it.
+    async fn watch_silent_voters(&self, network: &Network) -> Infallible {
         loop {
             let silent = self.state.lock().cluster.history().silent_voters(self.started.elapsed());
             let looks = silent.into_iter().map(|(node, address)| async move {

@@ -2,6 +2,7 @@
 //!
 //! A drained node exits, and most supervisors start it again. If it were then given copies, the operator who has been told
 //! that it holds nothing would switch it off with them. So it joins again only with a blank folder, or under another name.
+//! Its folder remembers the drain too. If a restored catalogue does not, the node joins only to be drained again.
 
 use phantom_protocol::{NodeHello, RunId};
 use phantom_storage::Object;
@@ -16,7 +17,7 @@ const MOST_REMEMBERED: usize = 4096;
 
 /// Whether a node has the folder with which it left. A catalogue that has been restored may not know that it has had another since.
 pub(super) fn is_of_same_folder(record: &NodeRecord, hello: &NodeHello) -> bool {
-    hello.cluster.is_some() && hello.stamp <= record.last_stamp
+    hello.cluster.is_some() && hello.drained_at.or(hello.stamp) <= record.last_stamp
 }
 
 impl Roster {

@@ -399,7 +399,10 @@ impl Membership {
         if let Some(session) = self.roster.session_of(node) {
             cx.send_after_commit(session, Order::Retire);
         }
-        self.roster.node_mut(node).record.last_stamp = last_stamp;
+        let leaving = self.roster.node_mut(node);
+        // If it has been drained before, another folder may have had its name since.
+        leaving.record.last_stamp =
+            leaving.drained_at.filter(|_| departure == Departure::Drained).or(last_stamp);
         self.roster.remove(node, departure, cx);
         self.detector.unwatch(node);
         self.still_silent.remove(&node);

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use phantom_api::{NodeStatus, Process, ProcessState};
 use phantom_protocol::memory::Usage;
-use phantom_protocol::{DiskState, Fault, NodeHello};
+use phantom_protocol::{DiskState, Fault, NodeHello, RunId};
 use phantom_storage::FreeSpace;
 use phantom_transport::Address;
 
@@ -51,6 +51,8 @@ pub(super) struct Node {
     pub came_back_blank: bool,
     /// Whether the operator has drained it since it went down, and so does not expect it back.
     pub is_written_off: bool,
+    /// See [`NodeHello::drained_at`].
+    pub drained_at: Option<RunId>,
 }
 
 /// What is known of a node only while it is connected.
@@ -101,6 +103,7 @@ impl Node {
             hung_call_at: None,
             came_back_blank: false,
             is_written_off: false,
+            drained_at: None,
         }
     }
 

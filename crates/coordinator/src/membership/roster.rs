@@ -231,7 +231,9 @@ impl Roster {
             self.record_of(&hello.process.id).filter(|it| !is_given_up(it)).and_then(|it| it.last_stamp);
         // One that was given up in the middle of its drain goes on with that, if it has its folder.
         let former = self.former.remove(&hello.process.id).filter(|record| is_of_same_folder(record, hello));
-        let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
+        let draining = known.is_some_and(|id| self.is_draining(id))
+            || former.is_some_and(|it| it.draining)
+            || hello.drained_at.is_some();
         let record = NodeRecord {
             process: hello.process.clone(),
             spare_name: hello.spare_name.clone(),
@@ -248,6 +250,7 @@ impl Roster {
         node.note_greeting(hello, now);
         let earlier = std::mem::replace(&mut node.record, record);
         node.came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
+        node.drained_at = hello.drained_at;
         node.connect(session, hello, now);
         self.sessions.insert(session, id);
         self.label(&earlier.process.machine);

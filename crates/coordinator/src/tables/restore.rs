@@ -19,6 +19,7 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
         let nodes = NodeRecord::rows(stored).filter(|(_, node)| node.is_ok()).map(|(name, _)| name);
         let names = VotersRecord::rows(stored).map(|(name, _)| name).chain(nodes);
         backup.extend(names.map(|name| (name.clone(), stored[name].clone())));
+        root.history.roll = replaced.history.roll;
     }
     // The clock may have been ahead at an earlier restore, and is then no bound on the ids that were given out.
     root.jobs = root.jobs.max(replaced.jobs);

@@ -22,7 +22,7 @@ use phantom_api::{BatchId, JobId};
 use phantom_catalogue::{
     Change, Contents, mark_as_restored, restored_in_term, term_of_clock, unmark_as_restored,
 };
-use phantom_protocol::{ClusterId, Milestones, NodeHello, RunId, Term};
+use phantom_protocol::{ClusterId, Milestones, NodeHello, Roll, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
@@ -163,7 +163,17 @@ impl Root {
 
     pub fn milestones(&self) -> Milestones {
         let RootRecord { first_use, jobs, batches, ref history, .. } = self.record;
-        Milestones { first_use, revocation: history.revocation, last_id: jobs.max(batches) }
+        Milestones {
+            first_use,
+            revocation: history.revocation,
+            last_id: jobs.max(batches),
+            roll: history.roll,
+        }
+    }
+
+    /// The next stamp takes this along.
+    pub fn note_roll(&mut self, roll: Roll) {
+        self.record.history.roll = roll;
     }
 
     /// Whether a restore, an abandonment or a revocation has yet to be followed by a stamp.
@@ -180,7 +190,7 @@ impl Root {
         if hello.cluster != Some(self.record.cluster) {
             return false;
         }
-        let Milestones { revocation, last_id, first_use } = hello.milestones;
+        let Milestones { revocation, last_id, first_use, .. } = hello.milestones;
         self.record.first_use = self.record.first_use.or(first_use);
         if last_id > self.milestones().last_id {
             self.record.skip_ids_to(last_id);

@@ -11,7 +11,7 @@ const IN_2027: u64 = 1_800_000_000_000;
 
 impl Rig {
     /// Every process restarts, the coordinator on this catalogue.
-    fn cut_power(&mut self, catalogue: Contents, term: u64, config: Config) {
+    pub(super) fn cut_power(&mut self, catalogue: Contents, term: u64, config: Config) {
         self.sessions.fill(SessionId(0));
         self.leases.clear();
         self.lead_on(catalogue, term, config);
@@ -23,7 +23,7 @@ impl Rig {
         self.greet(node, NodeHello { cluster: Some(ClusterId(77)), stamp, milestones, ..self.hello(node) });
     }
 
-    fn issue_token(&mut self, user: &str, hash: &str) {
+    pub(super) fn issue_token(&mut self, user: &str, hash: &str) {
         self.act(|cluster| {
             cluster.put_token(api::Token { user: user.into(), hash: hash.into() });
             cluster.stamp();

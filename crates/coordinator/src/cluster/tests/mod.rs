@@ -55,6 +55,7 @@ mod real_nights;
 mod reloads;
 mod repair;
 mod repeated_loads;
+mod restores;
 mod runs;
 mod set_aside;
 mod setbacks;

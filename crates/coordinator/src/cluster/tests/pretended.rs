@@ -170,6 +170,7 @@ impl Rig {
             leased_at: self.leases.get(&node).copied(),
             has_leader: false,
             milestones: self.stamps[node].and(self.milestones.get(&node).copied()).unwrap_or_default(),
+            drained_at: None,
             crash: None,
             is_disk_hung: false,
             stock,

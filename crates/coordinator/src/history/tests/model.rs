@@ -225,7 +225,13 @@ impl World {
         let (Tables { root, tokens, .. }, rows) =
             Tables::read(contents, Term(*term), Term(0), CLUSTER, &mut cx).unwrap();
         let place = Voter::of(&Process { machine: HOST.into(), ..Process::default() });
-        let setting = Setting { place, folder: String::new(), copies: 2, failure_timeout: FAILURE_TIMEOUT };
+        let setting = Setting {
+            place,
+            folder: String::new(),
+            address: "leader:1".into(),
+            copies: 2,
+            failure_timeout: FAILURE_TIMEOUT,
+        };
         if self.store == Store::Recovering {
             contents.insert(super::super::RECOVERING.into(), "true".into());
         }
@@ -362,6 +368,7 @@ impl World {
             leased_at: node.leased_at,
             has_leader: node.session.is_some_and(|(leader, _)| leader != last),
             milestones: node.disk.milestones,
+            drained_at: None,
             crash: None,
             is_disk_hung: false,
             stock: Default::default(),

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
 use phantom_api::Process;
-use phantom_protocol::{ClusterId, Milestones, RunId, Term};
+use phantom_protocol::{ClusterId, Milestones, Roll, RunId, Term};
 use serde::{Deserialize, Serialize};
 
 #[derive(Serialize, Deserialize)]
@@ -36,6 +36,9 @@ pub struct History {
     /// The stamp of the last write that revoked or replaced a token or a grant.
     #[serde(default)]
     pub revocation: Option<RunId>,
+    /// See [`Milestones::roll`].
+    #[serde(default)]
+    pub roll: Roll,
     /// The stamps that restores have gone past, until the operator gives their writes up.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<Range<RunId>>,

@@ -1,0 +1,111 @@
+//! What outlasts a restore into an empty store, and a second coordinator of an embedded catalogue.
+
+use super::history::restored;
+use super::*;
+
+#[test]
+fn a_restore_honours_no_token_that_was_revoked_after_its_voters_had_left() {
+    for machines in 3..6 {
+        let mut rig = Rig::new(machines, None);
+        rig.issue_token("eve", "hers");
+        let backup = rig.catalogue.clone();
+        for node in 1..machines {
+            rig.kill(node);
+            rig.wait(60);
+        }
+        rig.issue_token("eve", "replacement");
+        assert_eq!(rig.cluster.history().acknowledged(), rig.cluster.tables.root.latest_stamp());
+
+        rig.cut_power(restored(backup, 50), 51, config());
+        for _ in 0..2 {
+            rig.rejoin(1..machines);
+            rig.wait(60);
+            assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start 1 more"));
+            rig.cut_power(rig.catalogue.clone(), rig.term + 1, config());
+        }
+        rig.rejoin(0..machines);
+        assert!(
+            rig.cluster.check(Access::Read).is_ok() && rig.cluster.tables.tokens.user_with("hers").is_none()
+        );
+    }
+}
+
+#[test]
+fn a_restore_waits_for_a_dead_machine_only_if_it_has_tokens_and_lacks_the_last_voters() {
+    for (has_token, voters_change, is_store_empty, goes_on) in [
+        (false, true, true, true),
+        (true, false, true, true),
+        (true, true, false, true),
+        (true, true, true, false),
+    ] {
+        let mut rig = Rig::new(5, None);
+        if has_token {
+            rig.issue_token("eve", "hers");
+        }
+        let mut backup = rig.catalogue.clone();
+        if voters_change {
+            rig.kill(4);
+        }
+        rig.wait(60);
+        if !is_store_empty {
+            crate::prepare_restore(&mut backup, &rig.catalogue);
+        }
+        rig.cut_power(restored(backup, 50), 51, config());
+        rig.rejoin(0..4);
+        rig.wait(60);
+        assert_eq!(rig.cluster.check(Access::Write).is_ok(), goes_on);
+        rig.act(Cluster::accept_loss).unwrap();
+        assert!(rig.cluster.check(Access::Write).is_ok());
+    }
+}
+
+#[test]
+fn a_restore_into_an_empty_store_brings_back_no_drained_node_and_keeps_out_no_heir_of_its_name() {
+    let mut rig = Rig::new(4, None);
+    let backup = rig.catalogue.clone();
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    rig.wait(60);
+    let drained_at = rig.stamps[3];
+    rig.start_with_empty_disk(3);
+    rig.wait(5);
+    let heir = rig.hello(3);
+
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..3);
+    rig.stamps[3] = drained_at;
+    for _ in 0..2 {
+        rig.greet(3, NodeHello { drained_at, ..rig.hello(3) });
+        rig.wait(60);
+        assert_eq!(rig.cluster.status().drained, ["n3"]);
+    }
+    rig.greet(3, heir);
+    rig.wait(60);
+    assert_eq!(rig.cluster.status().voters.len(), 4);
+}
+
+#[test]
+fn half_with_a_lease_cannot_vouch_for_a_clone_that_listens_elsewhere() {
+    for (second, goes_on) in [("original:1", true), ("clone:1", false)] {
+        let mut rig = Rig::new(2, None);
+        for (address, nodes) in [("original:1", 2), (second, 1)] {
+            rig.sessions.fill(SessionId(0));
+            rig.lead_on(rig.catalogue.clone(), rig.term + 1, Config { address: address.into(), ..config() });
+            rig.act(|cluster| cluster.note_store(false));
+            rig.rejoin(0..nodes);
+            rig.wait(60);
+        }
+        assert_eq!(rig.cluster.check(Access::Read).is_ok(), goes_on, "{second}");
+    }
+}
+
+#[test]
+fn word_of_a_successor_holds_up_reads_only_if_most_voters_are_gone() {
+    let mut rig = Rig::new(3, None);
+    let cluster = rig.cluster.tables.root.cluster();
+    for (node, waits) in [(0, false), (1, true)] {
+        rig.kill(node);
+        rig.act(|leader| leader.hello(SessionId(99), Hello::Successor(cluster)));
+        let history = rig.cluster.history();
+        assert_eq!(history.stamp_of_lost_touch() > history.acknowledged(), waits);
+    }
+}
