@@ -63,6 +63,8 @@ pub struct Keepers {
     forgiven_at: Option<RunId>,
     /// The latest stamp when they were forgiven before that. Every node has failed since, so its write waits for no further try.
     given_up: Option<RunId>,
+    /// When a keeper was last sent a base early, because new work waited for one.
+    hurried_at: Duration,
     /// What each node has said of its tail, keeper or not.
     holdings: BTreeMap<SessionId, Holding>,
     /// For each machine, the latest stamp whose write a keeper there has had together with a base.

@@ -46,7 +46,7 @@ use tracing::{info, warn};
 
 use self::census::Census;
 pub use self::keepers::{Content, Part};
-pub use self::pending::{Pending, Scope};
+pub use self::pending::{Condition, Pending, Scope};
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};

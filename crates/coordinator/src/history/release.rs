@@ -79,7 +79,7 @@ impl Release {
 
     /// Whether this stamp's write could be given back.
     pub fn is_recoverable(&self, stamp: Option<RunId>, history: &History) -> bool {
-        self.keepers.is_recoverable(stamp, history.machine_to_outlast())
+        stamp.is_none() || self.keepers.is_recoverable(stamp, history.machine_to_outlast())
     }
 
     /// Replaces the keepers that are gone or silent from the `candidates`, and returns the next of what each lacks.
@@ -92,7 +92,7 @@ impl Release {
         now: Duration,
     ) -> Vec<(SessionId, Part)> {
         self.keepers.review(now, is_up, candidates.clone());
-        if self.room() == 0 {
+        if self.room() == 0 || !self.is_recoverable(history.acknowledged(), history) {
             self.keepers.hurry_a_base(now);
         }
         let supplies = self.keepers.supply(tail, history.is_sound(), now);

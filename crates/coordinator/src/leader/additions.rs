@@ -51,7 +51,7 @@ impl Leadership {
 
     fn check_recoverable(&self, stamp: Option<RunId>) -> Result<()> {
         let state = self.state.lock();
-        let is_recoverable = stamp.is_none() || state.release.is_recoverable(stamp, state.cluster.history());
+        let is_recoverable = state.release.is_recoverable(stamp, state.cluster.history());
         if is_recoverable { Ok(()) } else { Err(no_room_in_tails()) }
     }
 }

@@ -117,12 +117,12 @@ impl Keepers {
 
     /// Has the keepers that lack a base take turns at trying another.
     pub fn hurry_a_base(&mut self, now: Duration) {
-        if self.active().all(|keeper| now >= keeper.based_at + URGENT_BASE_RETRY && keeper.base.is_none()) {
-            let lacking =
-                self.keepers.values_mut().filter(|it| it.standing == Standing::Active && it.lacks_base);
-            if let Some(keeper) = lacking.min_by_key(|keeper| keeper.based_at) {
-                keeper.allowance = 0;
-            }
+        let lacks_one = |it: &&mut Keeper| it.standing == Standing::Active && it.lacks_base && it.base.is_none();
+        if now >= self.hurried_at + URGENT_BASE_RETRY
+            && let Some(keeper) = self.keepers.values_mut().filter(lacks_one).min_by_key(|it| it.based_at)
+        {
+            keeper.allowance = 0;
+            self.hurried_at = now;
         }
     }
 }
