@@ -133,6 +133,7 @@ impl Args {
         let signer = signer.with_clock(move || Some(started_at + started.elapsed()));
         let config = phantom_coordinator::Config {
             process,
+            founding_wait: phantom_coordinator::founding_wait(&address, failure_timeout),
             address,
             algorithms,
             copies: if self.single_copy { 1 } else { 2 },

@@ -76,6 +76,15 @@ pub use crate::tables::{
     folders_of_nodes, has_forgotten, is_of_another_cluster, name_of_state, prepare_restore,
 };
 
+/// The usual [`Config::founding_wait`] of a coordinator at this address. If its machine was off, a call from another host may first have to
+/// time out.
+pub fn founding_wait(address: &Address, failure_timeout: Duration) -> Duration {
+    /// TCP has tried again by then, however long the node would wait.
+    const LONGEST_CALL: Duration = Duration::from_secs(64);
+    history::TIME_TO_CALL
+        + if address.is_loopback() { Duration::ZERO } else { failure_timeout.min(LONGEST_CALL) }
+}
+
 /// The usual [`Config::longest_absence`].
 pub const LONGEST_ABSENCE: Duration = Duration::from_secs(6 * 3600);
 
@@ -94,6 +103,8 @@ pub struct Config {
     pub failure_timeout: Duration,
     /// How long jobs wait for a node that is down, if it may have the only copy of their input.
     pub longest_absence: Duration,
+    /// How long a blank catalogue waits for the running nodes of a lost one, however many new nodes have joined.
+    pub founding_wait: Duration,
     /// The operator's word that the loss for which a restore or a leader has named this term is given up.
     pub abandoned_term: u64,
     /// For fault tests: whether to split jobs and move passes at random, as well as where that pays.

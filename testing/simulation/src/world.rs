@@ -290,6 +290,10 @@ impl World {
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
             longest_absence: phantom_coordinator::LONGEST_ABSENCE,
+            founding_wait: phantom_coordinator::founding_wait(
+                &Endpoint::address(endpoint.host),
+                FAILURE_TIMEOUT,
+            ),
             abandoned_term: 0,
             is_restless: self.shape.is_restless,
             seed,

@@ -218,7 +218,8 @@ impl Cluster {
     /// Whether clients can be answered. Before the nodes are back, every output would look lost.
     pub fn is_assembled(&self) -> bool {
         let has_waited = self.members.is_assembled() && !self.members.may_follow_another(&self.coordinators);
-        has_waited || self.members.roster().count() == 0
+        let is_founding = self.history.is_founding();
+        (has_waited && !is_founding) || self.members.roster().count() == 0
     }
 
     /// Fails for good once a node has shown that the catalogue has gone back.

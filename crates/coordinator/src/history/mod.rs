@@ -47,6 +47,7 @@ use tracing::{info, warn};
 use self::census::Census;
 pub use self::keepers::{Content, Part};
 pub use self::pending::{Condition, Pending, Scope};
+pub use self::proof::TIME_TO_CALL;
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};
@@ -84,6 +85,7 @@ pub struct Setting {
     /// On how many machines everything is stored.
     pub copies: usize,
     pub failure_timeout: Duration,
+    pub founding_wait: Duration,
 }
 
 impl Setting {
@@ -94,6 +96,7 @@ impl Setting {
             address: config.address.clone(),
             copies: config.copies,
             failure_timeout: config.failure_timeout,
+            founding_wait: config.founding_wait,
         }
     }
 }
@@ -142,6 +145,8 @@ pub struct History {
     is_shared: bool,
     /// Whether the catalogue is known to have gone back or been moved, and has not been sound since.
     is_recovering: bool,
+    /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
+    is_founding: bool,
     /// Its [`HOME`] when this leader took over.
     last_home: Option<Bytes>,
     took_over_at: Duration,
@@ -286,6 +291,7 @@ impl History {
             census: Census::default(),
             setting,
             is_shared: false,
+            is_founding: false,
             is_recovering: contents.contains_key(RECOVERING),
             last_home: contents.get(HOME).cloned(),
             took_over_at: cx.now(),
@@ -377,6 +383,8 @@ impl History {
         cx: &mut Context,
     ) {
         self.turnout.review(up, cx.now(), PATIENCE, self.setting.failure_timeout);
+        self.is_founding = root.milestones().first_use.is_none()
+            && cx.now() < self.took_over_at + self.setting.founding_wait;
         if let Standing::Unproven(testimonies) = &self.standing
             && are_back
             && !self.may_yet_hear_strangers(root, cx.now())
@@ -399,7 +407,8 @@ impl History {
             self.list_voters(root, cx);
         }
         let doubt = self.find_doubt();
-        if let Some(reason) = doubt.as_ref().filter(|_| are_back && doubt != self.doubt) {
+        if let Some(reason) = doubt.as_ref().filter(|_| are_back && !self.is_founding && doubt != self.doubt)
+        {
             warn!(reason, "the leader waits");
         }
         self.doubt = doubt;

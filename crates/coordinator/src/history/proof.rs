@@ -13,7 +13,7 @@ use crate::tables::Root;
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
 /// A running node that has no leader calls again within this time, once its last call has failed or timed out.
-const TIME_TO_CALL: Duration = Duration::from_secs(1);
+pub const TIME_TO_CALL: Duration = Duration::from_secs(1);
 /// How many of the nodes that are awaited a message names.
 const MOST_NAMED: usize = 8;
 
@@ -147,12 +147,18 @@ impl History {
         sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
     }
 
-    /// Whether it is too soon to found a cluster on one machine. A catalogue that has been lost altogether looks like a new one,
-    /// and a node of its machine may have been lost with it.
+    /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and the nodes of its
+    /// machine or its rack may have been lost with it.
     pub(super) fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
-        root.milestones().first_use.is_none()
-            && self.own_machines() < self.setting.copies
-            && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL
+        self.is_founding
+            || (root.milestones().first_use.is_none()
+                && self.own_machines() < self.setting.copies
+                && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL)
+    }
+
+    /// Whether that is so however many machines have joined, as of the last review.
+    pub fn is_founding(&self) -> bool {
+        self.is_founding
     }
 
     /// Whether a machine that has restarted may have an old disk while the store has one too.

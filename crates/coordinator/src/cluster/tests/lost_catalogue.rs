@@ -75,6 +75,27 @@ fn a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes
 }
 
 #[test]
+fn nor_does_a_whole_rack() {
+    for (address, seconds) in [("127.0.0.1:1", 0), ("head:1", config().failure_timeout.as_secs())] {
+        for survivor_calls in [false, true] {
+            let mut rig = Rig::new(5, None);
+            let founding_wait = crate::founding_wait(&address.into(), config().failure_timeout);
+            rig.cut_power(Contents::new(), 1, Config { seed: 2, founding_wait, ..config() });
+            (0..3).for_each(|node| rig.start_with_empty_disk(node));
+            rig.wait(seconds);
+            assert!(!rig.cluster.is_assembled() && rig.cluster.check(Access::Read).is_err());
+            if survivor_calls {
+                rig.leases.insert(4, Duration::ZERO);
+                rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+            }
+            rig.wait(2);
+            assert!(rig.cluster.is_assembled());
+            assert_eq!(rig.cluster.check(Access::Write).is_err(), survivor_calls);
+        }
+    }
+}
+
+#[test]
 fn one_machine_that_has_outlived_its_leader_is_no_stray_to_an_unused_catalogue() {
     for has_restarted in [false, true] {
         let mut rig = begun_anew(2);

@@ -129,6 +129,7 @@ fn config() -> Config {
         copies: 2,
         failure_timeout,
         longest_absence: crate::LONGEST_ABSENCE,
+        founding_wait: Duration::ZERO,
         abandoned_term: 0,
         is_restless: false,
         seed: 1,

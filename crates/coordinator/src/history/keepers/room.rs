@@ -117,7 +117,8 @@ impl Keepers {
 
     /// Has the keepers that lack a base take turns at trying another.
     pub fn hurry_a_base(&mut self, now: Duration) {
-        let lacks_one = |it: &&mut Keeper| it.standing == Standing::Active && it.lacks_base && it.base.is_none();
+        let lacks_one =
+            |it: &&mut Keeper| it.standing == Standing::Active && it.lacks_base && it.base.is_none();
         if now >= self.hurried_at + URGENT_BASE_RETRY
             && let Some(keeper) = self.keepers.values_mut().filter(lacks_one).min_by_key(|it| it.based_at)
         {

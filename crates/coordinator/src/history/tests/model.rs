@@ -229,6 +229,7 @@ impl World {
             place,
             folder: String::new(),
             address: "leader:1".into(),
+            founding_wait: Duration::ZERO,
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
         };
