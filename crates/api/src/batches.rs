@@ -45,6 +45,9 @@ pub struct BatchSummary {
     /// For how many milliseconds it had ended before jobs of it were rerun. They are no part of its length.
     #[serde(default)]
     pub idle: u64,
+    /// When the first of those that wait was submitted or rerun.
+    #[serde(default)]
+    pub queued_since: Option<u64>,
     /// When one of the jobs last ended.
     pub last_ended_at: Option<u64>,
 }

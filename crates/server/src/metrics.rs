@@ -213,7 +213,7 @@ fn add_jobs(gauges: &mut Gauges, batches: &[BatchSummary]) {
     gauges.many("jobs", "Jobs in each state", counts);
     let resumes = batches.iter().map(|batch| batch.resumes).sum();
     gauges.one("job_resumes", "How many times the listed jobs were resumed after a failure", resumes);
-    let oldest = batches.iter().filter(|batch| batch.queued > 0).map(|batch| batch.submitted_at).min();
+    let oldest = batches.iter().filter_map(|batch| batch.queued_since).min();
     gauges.one("longest_wait_seconds", "How long the oldest queued job has waited", oldest.map_or(0, age));
 }
 

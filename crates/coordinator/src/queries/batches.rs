@@ -28,7 +28,11 @@ pub fn page(view: View, user: Option<&str>, after: JobId) -> BatchPage {
         }
         let batch = batches.last_mut().expect("the job's batch has been added");
         let count = match jobs::state_of(job, &running) {
-            JobState::Queued => &mut batch.queued,
+            JobState::Queued => {
+                let since = job.rerun_at.unwrap_or(batch.submitted_at);
+                batch.queued_since = batch.queued_since.into_iter().chain([since]).min();
+                &mut batch.queued
+            }
             JobState::Running => &mut batch.running,
             JobState::Done if results::is_lost(view, job) => &mut batch.unreadable,
             JobState::Done => &mut batch.done,

@@ -187,6 +187,24 @@ fn a_checkpoint_is_waited_for_while_its_holders_may_only_be_restarting() {
 }
 
 #[test]
+fn a_job_resumes_from_its_checkpoint_whichever_two_machines_are_away_and_for_however_long() {
+    for machines in 3..7 {
+        let pairs = (0..machines).flat_map(|second| (0..second).map(move |first| [first, second]));
+        for (pair, absence) in pairs.flat_map(|pair| [(pair, 2), (pair, 300)]) {
+            let mut rig = Rig::new(machines, None);
+            rig.submit_to("g", vec![lone(0, "a")], 1);
+            rig.checkpoint(7, 0..machines);
+            pair.into_iter().for_each(|node| rig.kill(node));
+            rig.wait(absence);
+            pair.into_iter().for_each(|node| rig.start(node));
+            rig.wait(30);
+            let resumed_from = rig.job(1).resumed_from;
+            assert_eq!(resumed_from.iter().min(), Some(&7), "{pair:?} of {machines} for {absence} s");
+        }
+    }
+}
+
+#[test]
 fn a_load_that_does_not_fit_without_a_machine_waits_a_while_for_it() {
     for returns in [true, false] {
         let mut rig = Rig::new(4, None);

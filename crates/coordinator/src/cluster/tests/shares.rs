@@ -26,6 +26,32 @@ fn a_batch_remembers_whose_removed_jobs_had_no_result_until_it_is_gone_itself() 
     assert!(!rig.catalogue.keys().any(|name| name.starts_with("removals/")));
 }
 
+/// An open bug: see `journal/bugs/upgrade-blames-user-for-anothers-removed-job.md`.
+#[test]
+#[should_panic = "it counts as bob's"]
+fn a_job_that_an_earlier_release_removed_counts_only_as_its_owners() {
+    let mut rig = Rig::new(2, None);
+    let bad = json!({"name": "bad", "user": "ann", "algorithm": "unknown"});
+    rig.submit_to("g", vec![bad, lone(0, "bob")], 0);
+    rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
+    rig.catalogue.retain(|name, _| !name.starts_with("removals/"));
+    rig.hand_over();
+    let page = batches::page(rig.cluster.view(), Some("bob"), JobId(0));
+    assert_eq!(page.batches[0].removed, 0, "it counts as bob's");
+}
+
+#[test]
+fn a_job_that_is_rerun_has_waited_only_since_then() {
+    let mut rig = Rig::new(2, None);
+    rig.submit_to("g", vec![lone(0, "ann")], 0);
+    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    rig.kill(1);
+    rig.wait(100);
+    rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
+    let page = batches::page(rig.cluster.view(), None, JobId(0));
+    assert_eq!(page.batches[0].queued_since, Some(rig.cluster.cx.timestamp()));
+}
+
 #[test]
 fn a_result_counts_at_the_bytes_that_its_nodes_stored() {
     let mut rig = Rig::new(2, None);
