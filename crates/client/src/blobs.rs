@@ -1,7 +1,8 @@
 //! Fetches blobs from whichever holder answers.
 //!
 //! Every blob has two holders. The first gets a short head start, and then the second is asked too, so a dead or
-//! frozen node costs little time. Blobs that many results need, a snapshot's ids, are kept in memory.
+//! frozen node costs little time. Where both prove slow, that only doubles their work, so it is left off for a while.
+//! Blobs that many results need, a snapshot's ids, are kept in memory.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -15,7 +16,7 @@ use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Refused, Unavailable};
 use phantom_api::{Blob, CHECKSUM_HEADER, Error, Result};
 use tokio::sync::Semaphore;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::http;
 
@@ -24,6 +25,9 @@ use crate::http;
 const HEAD_START: Duration = Duration::from_millis(500);
 const HEALTHY_BYTES_A_HEAD_START: u64 = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// After two holders have both worked long on one blob, only one is asked at a time for so many times as long.
+const PATIENCE: u32 = 8;
 
 /// How many blobs are asked of one node at once. A node has room for only so many connections.
 const FETCHES_PER_HOLDER: usize = 8;
@@ -41,6 +45,8 @@ pub struct Nodes {
     http: reqwest::Client,
     /// Holders that were slow or failed, which are asked last.
     suspects: Arc<Mutex<HashSet<String>>>,
+    /// Until then, a blob's next holder is asked only if the one before has failed.
+    patient_until: Arc<Mutex<Instant>>,
     /// By holder, the turns to fetch from it.
     turns: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
     cache: Arc<Mutex<Cache>>,
@@ -91,7 +97,14 @@ impl Cache {
 
 impl Nodes {
     pub(crate) fn new(http: reqwest::Client) -> Self {
-        Self { http, suspects: Arc::default(), turns: Arc::default(), cache: Arc::default(), allowance: None }
+        Self {
+            http,
+            suspects: Arc::default(),
+            patient_until: Arc::new(Instant::now().into()),
+            turns: Arc::default(),
+            cache: Arc::default(),
+            allowance: None,
+        }
     }
 
     /// For a process that gets its manifests without a [`Client`](crate::Client). The cluster's `authority` is in PEM.
@@ -151,12 +164,26 @@ impl Nodes {
         let _turn = turns.acquire().await.expect("it is never closed");
 
         let received = AtomicU64::new(0);
+        self.first_answer(blob, &received, |holder| self.fetch_from(holder, &blob.name, &received)).await
+    }
+
+    /// Asks one holder after another, without giving up those before. They add to `received` as their bytes arrive.
+    async fn first_answer<'h, F: Future<Output = Result<Bytes, (&'h str, Error)>>>(
+        &self,
+        blob: &'h Blob,
+        received: &AtomicU64,
+        ask: impl Fn(&'h str) -> F,
+    ) -> Result<Bytes> {
+        let may_go_on = || {
+            received.swap(0, Relaxed) >= HEALTHY_BYTES_A_HEAD_START
+                || Instant::now() < *self.patient_until.lock()
+        };
         let mut racing = FuturesUnordered::new();
         let mut failures = Vec::new();
         for holder in self.preferred_holders(blob) {
-            racing.push(self.fetch_from(holder, &blob.name, &received));
+            racing.push(ask(holder));
             let mut outcome = timeout(HEAD_START, racing.next()).await;
-            while outcome.is_err() && received.swap(0, Relaxed) >= HEALTHY_BYTES_A_HEAD_START {
+            while outcome.is_err() && may_go_on() {
                 outcome = timeout(HEAD_START, racing.next()).await;
             }
             match outcome {
@@ -166,8 +193,20 @@ impl Nodes {
             }
             self.suspects.lock().insert(holder.clone());
         }
+        let all_late_at = Instant::now();
         while let Some(outcome) = racing.next().await {
             match outcome {
+                // A frozen holder would have failed by now, so the loser is at work too, and no worse than the winner.
+                Ok(bytes)
+                    if !racing.is_empty()
+                        && failures.is_empty()
+                        && all_late_at.elapsed() > ANSWER_TIMEOUT =>
+                {
+                    let mut patient_until = self.patient_until.lock();
+                    *patient_until = (Instant::now() + PATIENCE * all_late_at.elapsed()).max(*patient_until);
+                    self.suspects.lock().retain(|suspect| !blob.holders.contains(suspect));
+                    return Ok(bytes);
+                }
                 Ok(bytes) => return Ok(bytes),
                 Err(failure) => failures.push(failure),
             }
@@ -203,5 +242,48 @@ impl Nodes {
             Ok(bytes)
         };
         fetch.await.map_err(|failure| (holder, failure))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MINUTE: Duration = Duration::from_secs(60);
+
+    /// Which holders of a blob are asked, in order, if `a` and `b` take these times. One that has none is frozen.
+    async fn asked(nodes: &Nodes, times: [Option<Duration>; 2]) -> String {
+        let blob = Blob { name: "part".into(), holders: vec!["a".into(), "b".into()] };
+        let asked = Mutex::new(String::new());
+        let ask = |holder| {
+            asked.lock().push_str(holder);
+            let time = times[usize::from(holder == "b")];
+            async move {
+                sleep(time.unwrap_or(ANSWER_TIMEOUT)).await;
+                time.map(|_| Bytes::new()).ok_or((holder, Unavailable.because("it is silent")))
+            }
+        };
+        nodes.first_answer(&blob, &AtomicU64::new(0), ask).await.unwrap();
+        asked.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn holders_that_are_both_slow_are_not_both_put_to_work_for_a_while() {
+        let nodes = Nodes::trusting(None).unwrap();
+        assert_eq!(asked(&nodes, [Some(2 * MINUTE), Some(MINUTE)]).await, "ab");
+        assert_eq!(asked(&nodes, [Some(MINUTE); 2]).await, "a");
+        sleep(PATIENCE * MINUTE).await;
+        assert_eq!(asked(&nodes, [Some(MINUTE), Some(Duration::ZERO)]).await, "ab");
+        assert_eq!(asked(&nodes, [Some(MINUTE), Some(Duration::ZERO)]).await, "b");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_frozen_holder_is_asked_last_however_slow_the_other_is() {
+        for time in [4 * HEAD_START, MINUTE] {
+            let nodes = Nodes::trusting(None).unwrap();
+            asked(&nodes, [Some(time); 2]).await;
+            asked(&nodes, [None, Some(time)]).await;
+            assert_eq!(asked(&nodes, [None, Some(Duration::ZERO)]).await, "b");
+        }
     }
 }

@@ -16,7 +16,8 @@ pub(crate) const HEDGE_DELAY: Duration = Duration::from_secs(1);
 /// How much is asked for at a time by a node that wants all of a blob in memory.
 pub(crate) const FETCHED_AT_ONCE: usize = 4 << 20;
 
-/// The pace is that of so many answers, and at least of three, if they are no older than this.
+/// The pace is that of so many answers, and at least of three, if they are no older than this. A slow one counts for longer, or
+/// the narrowest links would never have three.
 const PACE_ANSWERS: usize = 16;
 const PACE_MEMORY: Duration = Duration::from_secs(30);
 /// A holder is late once it has taken so many times as long as most.
@@ -37,7 +38,7 @@ impl Pace {
     /// How long a holder has before the next is asked as well.
     pub fn hedge_delay(&self) -> Duration {
         let answers = self.0.lock();
-        let recent = answers.iter().filter(|(at, _)| at.elapsed() < PACE_MEMORY);
+        let recent = answers.iter().filter(|&&(at, time)| at.elapsed() < PACE_MEMORY.max(LATENESS * time));
         let mut times = Vec::from_iter(recent.map(|&(_, time)| time));
         times.sort_unstable();
         if times.len() < 3 { HEDGE_DELAY } else { HEDGE_DELAY.max(LATENESS * times[times.len() / 2]) }
@@ -120,6 +121,17 @@ mod tests {
         assert!(!is_late().await);
         sleep(PACE_MEMORY).await;
         assert!(is_late().await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn answers_that_each_take_minutes_set_a_pace_too() {
+        let pace = Pace::default();
+        for _ in 0..3 {
+            let asked_at = Instant::now();
+            sleep(4 * PACE_MEMORY).await;
+            pace.note_answer(asked_at);
+        }
+        assert!(pace.hedge_delay() > 4 * PACE_MEMORY);
     }
 
     #[tokio::test(start_paused = true)]

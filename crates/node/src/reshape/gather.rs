@@ -12,8 +12,9 @@ use phantom_format::columns::{Column, Kind};
 use phantom_format::graph::{Order, Piece, decode_column, decode_repeats};
 use phantom_protocol::{Fault, Route, Snapshot};
 use phantom_runtime::memory::with_room;
+use phantom_storage::Pace;
 use phantom_transport::Address;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::repeats::Repeats;
 use super::scatter::{Pull, Pulled};
@@ -158,17 +159,17 @@ impl Supplier {
         let Self { pull, holders } = self;
         let pull = &*pull;
         let whereabouts = &node.reshaping.whereabouts;
-        let ask = |holder: Address, _| async move {
-            let answer = match holder == node.config.address {
-                true => pull.answer(node).await?,
-                false => holders::call(node, &holder, pull, &[]).await?,
-            };
-            Ok(vec![(holder, answer)])
+        let own = &node.config.address;
+        let ask = |holder: Address| async move {
+            match holder == *own {
+                true => pull.answer(node).await,
+                false => holders::call(node, &holder, pull, &[]).await,
+            }
         };
         loop {
             let route = Route { shard: pull.sources[0], sources: holders.clone(), replicas: Vec::new() };
-            let answers = ask_holders(vec![route], Some(HEAD_START), ask).await;
-            let (holder, (pulled, bulk)) = answers.inspect_err(|_| whereabouts.doubt())?.remove(0);
+            let answer = first_answer(route, own, &node.reshaping.pace, ask).await;
+            let (holder, (pulled, bulk)) = answer.inspect_err(|_| whereabouts.doubt())?;
             if let Pulled::Rows { repeated, are_last } = pulled {
                 holders.sort_by_key(|other| *other != holder);
                 return Ok(Rows { repeated, are_last, bulk });
@@ -178,6 +179,25 @@ impl Supplier {
             holders.clone_from(&sources.routes[pull.sources[0] as usize].sources);
         }
     }
+}
+
+/// Asks a route's holders in turn. One is late only by the `pace` of the others, since the narrow link may be this node's `own`.
+async fn first_answer<F: Future<Output = Result<(Pulled, Vec<Bytes>), Fault>> + Send>(
+    route: Route,
+    own: &Address,
+    pace: &Pace,
+    ask: impl Fn(Address) -> F + Sync,
+) -> Result<(Address, (Pulled, Vec<Bytes>)), Fault> {
+    let timed = |holder: Address, _| {
+        let asked_at = Instant::now();
+        ask(holder.clone()).map_ok(move |answer| {
+            if holder != *own && matches!(answer, (Pulled::Rows { .. }, _)) {
+                pace.note_answer(asked_at);
+            }
+            vec![(holder, answer)]
+        })
+    };
+    Ok(ask_holders(vec![route], Some(pace.hedge_delay()), timed).await?.remove(0))
 }
 
 /// Cuts rows into chunks as they come.
@@ -213,11 +233,36 @@ impl Chunks {
 mod tests {
     use std::time::Duration;
 
+    use futures::FutureExt;
     use futures::future::try_join_all;
     use tokio::sync::Mutex;
-    use tokio::time::{Instant, sleep};
+    use tokio::time::sleep;
 
     use super::*;
+
+    /// Of ten pulls from two holders that take these times, how many are put to the second as well.
+    async fn asked_twice(times: [Duration; 2]) -> usize {
+        let [own, first, second] =
+            ["own:1", "first:1", "second:1"].map(|name| name.parse::<Address>().unwrap());
+        let route = Route { shard: 0, sources: vec![first, second.clone()], replicas: Vec::new() };
+        let pace = Pace::default();
+        let count = parking_lot::Mutex::new(0);
+        let ask = |holder| {
+            let place = usize::from(holder == second);
+            *count.lock() += place;
+            sleep(times[place]).map(|()| Ok((Pulled::Rows { repeated: 0, are_last: false }, Vec::new())))
+        };
+        for _ in 0..10 {
+            first_answer(route.clone(), &own, &pace, ask).await.unwrap();
+        }
+        count.into_inner()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn rows_go_on_being_asked_for_twice_only_if_the_second_holder_is_quicker() {
+        assert_eq!(asked_twice([20 * HEAD_START; 2]).await, 3);
+        assert_eq!(asked_twice([20 * HEAD_START, HEAD_START / 10]).await, 10);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn the_shards_of_a_large_cluster_do_not_queue_at_the_same_holders() {

@@ -18,6 +18,7 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, RunId};
+use phantom_storage::Pace;
 use phantom_transport::Server;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
@@ -54,6 +55,8 @@ pub struct Reshaping {
     part_bytes: usize,
     /// The most parts that one gather takes.
     most_parts: usize,
+    /// How quickly other nodes' rows have lately come.
+    pace: Pace,
 }
 
 /// Adds the handler through which other nodes ask this one for rows.
@@ -75,6 +78,7 @@ impl Reshaping {
             parts_of_room: Semaphore::new(gathers),
             part_bytes: shares.slack as usize / 4 / gathers,
             most_parts: gathers.div_ceil(FEWEST_GATHERS),
+            pace: Pace::default(),
         }
     }
 
