@@ -13,7 +13,7 @@ use crate::partitions::{Partitions, Pruning};
 use crate::spec::TYPE;
 use crate::split::{Format, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found};
-use crate::surveys::{MOST_COLUMN_BYTES, Needs, survey_table};
+use crate::surveys::{MOST_COLUMN_BYTES, Needs, columns_among, survey_table};
 use crate::{Error, Input, MissingHeader, SpecTable, hidden};
 
 /// What has been found of one table.
@@ -162,13 +162,15 @@ impl<'a> Findings<'a> {
         let hidden = self.partitions.not_ruled_out(&listed.passed_over, self.filter.as_ref());
         hidden::refuse_rows(&hidden, &listed.files, &reading, &self.partitions.folders)?;
         let before = *room;
+        let survey = |kept: &[File]| {
+            *room = before;
+            let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
+            self.has_found_header = has_found_header;
+            Ok(surveys)
+        };
+        let owned = |files: &[File], names: &[&str]| columns_among(files, names, &reading);
         (self.surveys, self.pruning) =
-            self.partitions.survey(listed, self.filter.as_ref(), &is_read, |kept| {
-                *room = before;
-                let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
-                self.has_found_header = has_found_header;
-                Ok(surveys)
-            })?;
+            self.partitions.survey(listed, self.filter.as_ref(), &is_read, survey, owned)?;
         Ok(())
     }
 

@@ -49,25 +49,13 @@ pub fn survey_table(
 ) -> Result<(Vec<Survey>, bool), Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
-    let survey = |file: &File, weight: &Weight| {
-        let file = &file.with_ends();
-        if is_parquet(file)? {
-            parquet::survey(file, weight).map(Some)
-        } else {
-            csv::survey(file, reading, if is_small { share.max(file.len) } else { share }, weight)
-        }
-    };
-    let survey_if_light = |file: &File| {
-        let weight = Weight::light();
-        Some(survey(file, &weight)).filter(|_| !weight.was_exceeded())
-    };
+    let sample_bytes = |file: &File| if is_small { share.max(file.len) } else { share };
     let mut folded = Folded::default();
     let mut lacking = None;
     let mut id_places = BTreeMap::new();
     for files in files.chunks(SURVEY_THREADS) {
-        let outcomes = at_once(SURVEY_THREADS, files, |file| Ok::<_, Error>(survey_if_light(file)))?;
-        for (file, outcome) in files.iter().zip(outcomes) {
-            let Some(mut survey) = outcome.unwrap_or_else(|| survey(file, &Weight::any()))? else { continue };
+        for (file, outcome) in files.iter().zip(survey_each(files, reading, sample_bytes)?) {
+            let Some(mut survey) = outcome? else { continue };
             for (place, name) in std::mem::take(&mut survey.id_names).into_iter().enumerate() {
                 let (its_place, first) =
                     *id_places.entry(format!("{:.200}", name.to_lowercase())).or_insert((place, file));
@@ -125,6 +113,45 @@ pub fn survey_table(
         Some((file, name)) => Err(lacks_filtered(&file, name)),
         None => Ok((surveys, has_found_header)),
     }
+}
+
+/// The surveys of a few `files`, in order. A heavy one is made only when it is asked for.
+fn survey_each(
+    files: &[File],
+    reading: &Reading,
+    sample_bytes: impl Fn(&File) -> u64 + Sync,
+) -> Result<impl Iterator<Item = Result<Option<Survey>, Error>>, Error> {
+    let survey = move |file: &File, weight: &Weight| {
+        let file = &file.with_ends();
+        if is_parquet(file)? {
+            parquet::survey(file, weight).map(Some)
+        } else {
+            csv::survey(file, reading, sample_bytes(file), weight)
+        }
+    };
+    let survey_if_light = |file: &File| {
+        let weight = Weight::light();
+        Ok::<_, Error>(Some(survey(file, &weight)).filter(|_| !weight.was_exceeded()))
+    };
+    let outcomes = files.iter().zip(at_once(SURVEY_THREADS, files, survey_if_light)?);
+    Ok(outcomes.map(move |(file, outcome)| outcome.unwrap_or_else(|| survey(file, &Weight::any()))))
+}
+
+/// Those of some `names` that are columns in any of these `files`, which their folders rule out. Such a file need not be sound.
+pub fn columns_among(files: &[File], names: &[&str], reading: &Reading) -> Result<BTreeSet<String>, Error> {
+    let mut owned = BTreeSet::new();
+    for files in files.chunks(SURVEY_THREADS) {
+        for outcome in survey_each(files, reading, |_| HEADER_SAMPLE_BYTES)? {
+            let survey =
+                outcome.or_else(|error| if error.outage().is_some() { Err(error) } else { Ok(None) })?;
+            let own = survey.into_iter().flat_map(|survey| survey.columns).map(|column| column.name);
+            owned.extend(own.filter(|name| names.contains(&name.as_str())));
+        }
+        if owned.len() == names.len() {
+            break;
+        }
+    }
+    Ok(owned)
 }
 
 fn is_parquet(file: &File) -> Result<bool, Error> {
