@@ -1,6 +1,6 @@
 # A `submit --out` that was stopped early left last night's tables
 
-**State:** mended, but for `SIGKILL` before the command has said that its batch is queued.
+**State:** mended.
 
 **Found by** an independent test of the clients.
 
@@ -9,9 +9,8 @@ the jobs' names.
 
 **Cause.** It said so before it set them aside, and a signal ended it in the middle of that.
 
-**Fix.** It holds `SIGTERM`, `SIGINT` and `SIGHUP` while it sets tables aside, and says that the batch is queued afterwards. A
-`SIGKILL` in between cannot be covered: the batch is accepted by another process, and a refused one must move nothing. The folder is then as
-it would be had the command been killed before it began.
+**Fix.** It holds `SIGTERM`, `SIGINT` and `SIGHUP` while it sets tables aside, and says that the batch is queued afterwards.
+`SIGKILL` has [its own record](killed-submit-keeps-stale-tables.md).
 
 **Test.** `tests/cluster/replacing.rs`, `a_command_that_is_stopped_while_it_sets_tables_aside_leaves_none_under_its_name`.
 

@@ -1,11 +1,18 @@
-# An earlier export fills a folder that a later failure has left empty
+# An earlier export filled a folder that a later failure had left empty
 
-**State:** open. **Found by** an attempt to break [the fix for `submit --out`](waiting-submit-fills-emptied-folder.md).
+**State:** mended. **Found by** an attempt to break [the fix for `submit --out`](waiting-submit-fills-emptied-folder.md).
 
-**How it shows.** Last night's `export` ends after tonight's job of the same name has failed. Its table then passes for tonight's, unless another of its jobs meets a later table.
+**How it showed.** Last night's `export` ended after tonight's job of the same name had failed. Its table then passed for tonight's, unless another of its jobs met a later table.
 
-**Cause.** An empty folder does not say who emptied it. Only `submit --out` leaves word that it waits, and only downloads answer.
+**Cause.** An empty folder does not say who emptied it. Only `submit --out` left word that it waited, and only downloads answered.
 
-**The fix to try.** Have exports leave and answer those notes too, or keep a lasting note of each failure beside its folder.
+**Fix.** An export leaves that word too, while it waits for its job and while its files are written. The export of a failed job leaves a note even if nobody waits, which stays until that job's
+table or a later one comes. Exports and downloads read the notes within their turn (`crates/publish/src/awaited.rs`). A download's failure still answers only those who wait, since programs
+take every name in `--out` for a result. So an old job that someone asks for by its id afterwards is written.
 
-**Test.** `test_an_earlier_export_leaves_a_folder_that_a_later_failure_has_emptied` in `python/tests/test_export.py` is expected to fail.
+**Test.** `a_folder_that_a_failed_export_has_left_empty_takes_no_earlier_table` and `an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure` in `crates/publish/src/tests/rule.rs`,
+and `test_an_earlier_export_leaves_a_folder_that_a_later_failure_has_emptied` in `python/tests/test_export.py`.
+
+**Cost.** About eight more requests to S3 for each table, and one more task that a node may be given. A failed job's export makes its destination, and leaves a hidden folder there.
+
+**Attempt to break it.** None yet.

@@ -85,7 +85,6 @@ def test_results_on_two_loads_of_one_input_are_joined_by_vertex(cluster, name, t
     assert joined["kcore_core"].equals(cores.to_arrow().sort_by("id")["core"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="waiting-export-fills-emptied-folder")
 def test_an_earlier_export_leaves_a_folder_that_a_later_failure_has_emptied(cluster, name, tmp_path):
     graph = cluster.load(name, {"src": [1], "dst": [2]})
     earlier, later = (graph.submit([{"name": "a", "algorithm": "bfs", "sources": [it]}]) for it in [1, 77])

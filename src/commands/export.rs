@@ -79,8 +79,8 @@ impl Args {
             client.export(&request, watch).await
         };
         // The jobs are exported as they end, and none may be if a later one would be refused for want of the flag, or by
-        // a later batch's table.
-        if !self.replace.replace || (wanted.len() > 1 && wanted.iter().any(|job| !job.state.has_ended())) {
+        // a later batch's table. The check also leaves word that the tables are awaited.
+        if !self.replace.replace || wanted.iter().any(|job| !job.state.has_ended()) {
             for jobs in wanted.chunks(MAX_BATCH_JOBS) {
                 match send(jobs, 0, true).await {
                     Err(error) if self.replace.replace && !error.message.contains(phantom_publish::LATER) => {

@@ -11,6 +11,7 @@ use phantom_api::{JobState, JobStatus, RowsRequest};
 use phantom_format::jobs::check_name;
 use phantom_publish::awaited;
 use phantom_publish::output::{self, Origin, Publisher};
+use phantom_store::Place;
 
 use super::batch_file::has_no_result;
 use super::download::{Replace, in_folder};
@@ -34,6 +35,16 @@ impl JobFolders<'_> {
         let check =
             async |name| in_folder(&self.parent.join(name), move |it| output::check(it, publisher)).await;
         all(names.map(check)).await.into_iter().collect()
+    }
+
+    /// Whether a job of one of these `names` may have a table to replace.
+    pub async fn may_hold_tables(self, names: impl Iterator<Item = &str>) -> bool {
+        let is_empty = async |name| {
+            let is_unmarked =
+                |folder: &str| Ok(matches!(Place::at(folder).has(output::SUCCESS_FILE), Ok(false)));
+            in_folder(&self.parent.join(name), is_unmarked).await.unwrap_or(false)
+        };
+        self.replace.replace && all(names.map(is_empty)).await.contains(&false)
     }
 
     /// Fails if the `rows` of none of these `jobs` may be saved. Any other obstacle fails only its own job.

@@ -89,9 +89,22 @@ impl Args {
                 first => _ = first?,
             }
         }
-        let mut batch = match (client.submit(&submission).await, self.await_load) {
+        let has_tables = OptionFuture::from(folders.map(|it| it.may_hold_tables(file.names()))).await;
+        // This process may be killed as soon as the batch is accepted, so earlier tables go aside before that. A batch that is
+        // refused must move nothing, so the leader is first asked whether it would be.
+        let submit = async |submission: &Submission| -> Result<Batch> {
+            let accepted = async { Ok(client.submit(submission).await?) };
+            let Some(folders) = folders.filter(|_| has_tables == Some(true)) else { return accepted.await };
+            match client.submit(&Submission { repeat_only: true, ..submission.clone() }).await {
+                Err(error) if error.message == phantom_api::NO_REPEAT => {
+                    folders.empty_pending(accepted, file.names(), console).await
+                }
+                outcome => Ok(outcome?),
+            }
+        };
+        let mut batch = match (submit(&submission).await, self.await_load) {
             (Err(error), Some(patience)) if may_await_load(&error) && !patience.is_zero() => {
-                let accepted = await_load(client, submission, start, patience);
+                let accepted = await_load(submit, submission, start, patience);
                 match folders.filter(|_| !may_be_repeat) {
                     Some(folders) => folders.empty_pending(accepted, file.names(), console).await?,
                     None => accepted.await?,
@@ -135,7 +148,8 @@ fn warn_of_unconverged_jobs(batch: &Batch, console: &Console) {
 }
 
 /// Whether a batch that is refused so may be accepted once a load has begun.
-fn may_await_load(error: &phantom_api::Error) -> bool {
+fn may_await_load(error: &anyhow::Error) -> bool {
+    let Some(error) = error.downcast_ref::<phantom_api::Error>() else { return false };
     let says = |words| error.message.contains(words);
     match error.kind {
         ErrorKind::NotFound => !says(phantom_api::BATCH_REMOVED),
@@ -147,7 +161,7 @@ fn may_await_load(error: &phantom_api::Error) -> bool {
 /// Submits a batch until a load has begun, or has succeeded since `patience` before the `start`. The last try is sent
 /// `patience` after that start or later, however long the cluster took over the others.
 async fn await_load(
-    client: &Client,
+    submit: impl AsyncFn(&Submission) -> Result<Batch>,
     mut submission: Submission,
     start: Instant,
     patience: Duration,
@@ -155,12 +169,12 @@ async fn await_load(
     loop {
         let waited = start.elapsed();
         submission.loaded_within = Some(millis(patience.saturating_add(waited)));
-        match client.submit(&submission).await {
+        match submit(&submission).await {
             Err(error) if may_await_load(&error) && waited < patience => {
                 let left = patience.saturating_sub(start.elapsed());
                 tokio::time::sleep(LOAD_POLL.max(waited / 10).min(left)).await;
             }
-            outcome => return Ok(outcome?),
+            outcome => return outcome,
         }
     }
 }

@@ -309,6 +309,40 @@ fn a_cycle_is_traced_on_a_snapshot_that_has_given_up_its_name() -> Result<()> {
 }
 
 #[test]
+fn a_request_whose_body_arrives_after_its_tokens_end_is_not_carried_out() -> Result<()> {
+    let payroll = Payroll::start()?;
+    payroll.operator("grant payroll --user eve").succeed()?;
+    let batch = json!({"key": "late", "graph": "payroll", "jobs": [{"name": "parts", "algorithm": "cc"}]});
+    let grant = json!({"pattern": "*", "user": "mallory"});
+    let mut begun = Vec::new();
+    for (route, body) in [("POST /v1/batches", batch.to_string()), ("POST /v1/grants", grant.to_string())] {
+        let mut socket = TcpStream::connect(payroll.site.url.trim_start_matches("http://"))?;
+        write!(
+            socket,
+            "{route} HTTP/1.1\r\nauthorization: Bearer {}\r\ncontent-type: application/json\r\n\
+             content-length: {}\r\nexpect: 100-continue\r\nconnection: close\r\n\r\n",
+            payroll.eve,
+            body.len()
+        )?;
+        // The body is asked for only once the token has passed.
+        let mut asked = [0; 25];
+        socket.read_exact(&mut asked)?;
+        assert_eq!(str::from_utf8(&asked)?, "HTTP/1.1 100 Continue\r\n\r\n");
+        begun.push((socket, body));
+    }
+    payroll.operator("token revoke eve").succeed()?;
+    for (mut socket, body) in begun {
+        socket.write_all(body.as_bytes())?;
+        let mut status = [0; 12];
+        socket.read_exact(&mut status)?;
+        assert_ne!(str::from_utf8(&status)?, "HTTP/1.1 200");
+    }
+    assert_eq!(payroll.operator("jobs").json::<Value>()?, json!([]));
+    assert!(!payroll.operator("grants").json::<Value>()?.to_string().contains("mallory"));
+    Ok(())
+}
+
+#[test]
 fn a_wait_is_not_answered_once_its_token_is_revoked() -> Result<()> {
     let payroll = Payroll::start()?;
     let endless =

@@ -119,6 +119,28 @@ fn a_command_that_is_stopped_while_it_sets_tables_aside_leaves_none_under_its_na
 }
 
 #[test]
+fn a_command_that_is_killed_as_its_batch_is_accepted_leaves_no_table_under_its_name() -> Result<()> {
+    let fixture = start()?;
+    let job = |number| json!({"name": format!("j{number}"), "algorithm": "cc"});
+    let jobs = Vec::from_iter((0..100).map(job));
+    into(&fixture, fixture.submit("g", &jobs)?.arg("--out"), "").succeed()?;
+    let endless =
+        |number| json!({"name": format!("j{number}"), "algorithm": "pagerank", "iterations": 1u64 << 40});
+    let command = fixture.submit("g", &Vec::from_iter((0..100).map(endless)))?;
+    let mut killed = into(&fixture, command.words("--key second --replace --out"), "").spawn()?;
+    while fixture.command("jobs --batch 2").succeed().is_err() {
+        ensure!(killed.try_wait()?.is_none(), "the command has ended");
+    }
+    killed.kill()?;
+    killed.wait()?;
+    for number in 0..100 {
+        ensure!(!fixture.path(&format!("out/j{number}/_SUCCESS")).exists());
+        ensure!(fixture.path(&format!("out/.earlier-j{number}/_SUCCESS")).exists());
+    }
+    Ok(())
+}
+
+#[test]
 fn an_earlier_batch_does_not_fill_the_folder_of_a_later_job_that_has_failed() -> Result<()> {
     let fixture = start()?;
     night(&fixture, 1)?.words("--key first").succeed()?;

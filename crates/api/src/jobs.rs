@@ -48,6 +48,8 @@ pub const NOT_YOURS: &str = "not by you or the operator";
 pub const NOT_LOADED_LATELY: &str = "has not been loaded lately";
 /// What a repeated submission is told if its batch is gone. Unlike a missing snapshot, that is no reason to submit it again.
 pub const BATCH_REMOVED: &str = "was accepted, and has been removed";
+/// What a submission with `repeat_only` is told if it is no repeat, and would otherwise have been accepted.
+pub const NO_REPEAT: &str = "no batch has this key";
 
 /// Asks for a batch to be run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -78,7 +80,8 @@ pub struct Submission {
     /// not that many nodes, or if groups so small could not hold a job. By default the scheduler chooses.
     #[schema(value_type = Option<u32>, minimum = 1)]
     pub groups: Option<std::num::NonZeroU32>,
-    /// Refuses the batch as `not_found` unless its key is that of one that has been accepted.
+    /// Refuses the batch unless its key is that of one that has been accepted: for the reason that it would be refused
+    /// anyway, or else as `not_found`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub repeat_only: bool,
     /// The user whose token came with it, whose own results are the only earlier ones that its jobs may use. The

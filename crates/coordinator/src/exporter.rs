@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::join_all;
-use phantom_api::{ErrorKind, Export, ExportRequest, Result};
-use phantom_delegate::tasks::{Abandon, Begin, Check, CreateDestination, Discard, Finish, Prepare};
+use phantom_api::{ErrorKind, Export, ExportRequest, JobId, Result};
+use phantom_delegate::tasks::{Abandon, Announce, Begin, Check, CreateDestination, Discard, Finish, Prepare};
 use phantom_delegate::{Agent, Delegates, Task};
 use phantom_protocol::{ExportFile, ExportPlan};
 use phantom_publish::owners;
@@ -26,6 +26,7 @@ use crate::ids::ExportKey;
 use crate::leader::Leadership;
 use crate::queries::results;
 use crate::tables::Ticket;
+use crate::view::View;
 use crate::{export_plan, rights};
 
 /// How many folders are worked on between two proofs that this coordinator still leads.
@@ -130,8 +131,11 @@ impl Exporter {
             || (request.check_only && self.plan.tables.len() > 1);
         let checked =
             self.for_each_folder(|folder| self.call(Check(folder, may_have_a_result))).await.map(drop);
-        if request.check_only || (checked.is_err() && !request.replace) {
+        if checked.is_err() && (request.check_only || !request.replace) {
             return checked;
+        }
+        if request.check_only {
+            return self.announce().await;
         }
         for attempt in 0..staging::ATTEMPTS {
             tokio::time::sleep(staging::pause_before(attempt)).await;
@@ -152,6 +156,20 @@ impl Exporter {
             }
         }
         Err(ErrorKind::Conflict.because(staging::contested(&request.to)))
+    }
+
+    /// Leaves word beside the folders of the jobs for which the client is about to wait.
+    async fn announce(&self) -> Result<()> {
+        let announce = |folder: Folder| async move {
+            let is_open = |view: View, id| view.tables.jobs.job(JobId(id)).is_ok_and(|job| job.end.is_none());
+            match folder.publisher.table.job {
+                Some((id, _)) if self.leadership.peek(|view| is_open(view, id)) => {
+                    self.call(Announce(folder)).await
+                }
+                _ => Ok(()),
+            }
+        };
+        self.for_each_folder(announce).await.map(drop)
     }
 
     /// Removes what was staged. What cannot be removed is hidden, and the next export there removes it.

@@ -328,13 +328,9 @@ impl Service for Coordinator {
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
         let leadership = self.leadership()?;
-        if request.repeat_only {
-            let unknown = || ErrorKind::NotFound.because("no batch has this key");
-            leadership
-                .query(|view, _| view.tables.jobs.batch_with_key(&request.key).map(drop).ok_or_else(unknown))
-                .await?;
-        }
-        let ticket = self.ticket(Subject::Submission, &request.key);
+        let is_new = |view: View, _: &_| Ok(view.tables.jobs.batch_with_key(&request.key).is_none());
+        let is_trial = request.repeat_only && leadership.query(is_new).await?;
+        let ticket = self.ticket(Subject::Submission, &request.key).filter(|_| !is_trial);
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
         let used = admission::ids_used_by(&request.jobs);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
@@ -344,6 +340,11 @@ impl Service for Coordinator {
             Ok(checked) => checked,
             Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
         };
+        if is_trial {
+            leadership.check(Access::Write)?;
+            leadership.query(|view, _| jobs::admit_new_batch(view, &checked)).await?;
+            return Err(ErrorKind::NotFound.because(phantom_api::NO_REPEAT));
+        }
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept_once(ticket.as_ref(), checked)?;
             jobs::batch_status(cluster.view(), cluster.scheduler(), id, None)

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Task;
 use crate::probe::{Probe, Prober};
 use crate::tasks::{
-    Abandon, Admit, Begin, Check, Claim, CountMissing, CreateDestination, Discard, Finish, Locate, Prepare,
-    Survey,
+    Abandon, Admit, Announce, Begin, Check, Claim, CountMissing, CreateDestination, Discard, Finish, Locate,
+    Prepare, Survey,
 };
 
 /// Asks a node to carry out a task.
@@ -39,6 +39,7 @@ pub fn serve(server: Server, workers: &Workers, export_turns: &Mounts, input_tur
         handle::<Survey>,
         handle::<Claim>,
         handle::<CreateDestination>,
+        handle::<Announce>,
         handle::<Prepare>,
         handle::<Discard>,
         handle::<Begin>,

@@ -155,6 +155,7 @@ macro_rules! folder_task {
 }
 
 folder_task!(Check, check(1: bool) -> ());
+folder_task!(Announce, announce() -> ());
 folder_task!(CreateDestination, create_destination() -> ());
 folder_task!(Prepare, prepare() -> Vec<u32>);
 folder_task!(Discard, discard() -> ());

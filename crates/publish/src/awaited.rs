@@ -1,97 +1,161 @@
-//! Keeps a command that still awaits its job from filling a folder that a later batch has left empty.
+//! Keeps an earlier batch's table out of a folder that a later batch's failure has left empty.
 //!
-//! An empty folder cannot say who emptied it. So such a command leaves word beside it, in the hidden folder `.awaited-NAME`, and a
-//! later one whose job has failed answers there. Each note is an empty file that is named after its job.
+//! An empty folder cannot say who emptied it, so the hidden folder `.awaited-NAME` beside it does. A command that awaits its job leaves
+//! a note there, and a later one whose job has failed answers. Each note is an empty file that is named after its job.
+//!
+//! An export notes a failure even if nobody waits, and that note stays until a table comes. A download does not, since programs
+//! take all that its parent folder holds for results.
 
 use std::io;
 
-use phantom_store::{Error, Mode, Outage, Place};
+use phantom_store::{Error, Kind, Mode, Outage, Place};
 
-use crate::output::beside;
-use crate::{Origin, cannot_write};
+use crate::Origin;
+use crate::surroundings::as_far_as_known;
 
 const PREFIX: &str = ".awaited-";
-const WAITING: &str = "waiting";
-const FAILED: &str = "failed";
+
+/// What a note says of its job.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum State {
+    Waiting,
+    /// It has failed. The note stays while an earlier job is awaited.
+    Failed,
+    /// It has failed. The note stays until its table or a later one comes.
+    Lacking,
+}
+
+impl State {
+    fn word(self) -> &'static str {
+        match self {
+            Self::Waiting => "waiting",
+            Self::Failed => "failed",
+            Self::Lacking => "lacking",
+        }
+    }
+}
 
 struct Note {
     name: String,
     table: Origin,
-    has_failed: bool,
+    state: State,
 }
 
 /// Leaves word that this `table` may come to a `folder` much later.
 pub fn begin(folder: &str, table: Origin) -> Result<(), Error> {
-    at(folder, |place| place.create().and_then(|()| write(&held(place)?, table, WAITING)))
+    at(folder, |notes| notes.leave(table, State::Waiting, Mode::Private))
 }
 
 /// Takes that word back. If the table `has_come`, it turns earlier ones away itself.
 pub fn end(folder: &str, table: Origin, has_come: bool) -> Result<(), Error> {
-    at(folder, |path| {
-        let place = held(path)?;
-        let notes = read(&place)?;
+    at(folder, |notes| notes.end(table, has_come))
+}
+
+/// Works on the notes of a download's `folder`, and waits out any outage.
+pub(crate) fn at(folder: &str, work: impl Fn(&Notes) -> Result<(), Error>) -> Result<(), Error> {
+    let folder = folder.trim_end_matches('/');
+    let (parent, name) = folder.rsplit_once('/').unwrap_or((".", folder));
+    let notes = Notes::new(Place::at(parent), name);
+    Outage::wait_out(|| work(&notes))
+}
+
+/// The notes about one folder.
+pub(crate) struct Notes {
+    parent: Place,
+    /// That of the hidden folder.
+    name: String,
+}
+
+impl Notes {
+    pub fn new(parent: Place, folder: &str) -> Self {
+        Self { parent, name: format!("{PREFIX}{folder}") }
+    }
+
+    /// Adds a note. A lasting one takes the place of the earlier ones of its kind, and of its own job's.
+    pub fn leave(&self, table: Origin, state: State, mode: Mode) -> Result<(), Error> {
+        let Some((id, at)) = table.job else { return Ok(()) };
+        let name = format!("{id}-{at}-{}", state.word());
+        let write = || {
+            self.parent.create()?;
+            let place = self.parent.create_child(&self.name, mode)?;
+            if !place.has(&name)? {
+                place.create_empty(&name, mode)?;
+            }
+            if state != State::Lacking {
+                return Ok(());
+            }
+            place.sync()?;
+            let is_outdone = |note: &&Note| match note.state {
+                State::Lacking => table.is_later_than(&note.table),
+                _ => note.table.job == table.job,
+            };
+            read(&place)?.iter().filter(is_outdone).try_for_each(|note| place.remove(&note.name))
+        };
+        // Whoever takes the last note away removes the folder, and may do so meanwhile.
+        self.as_far_as_allowed(write().or_else(|error| match error.kind() {
+            io::ErrorKind::NotFound => write(),
+            _ => Err(error),
+        }))
+    }
+
+    /// As [`end`].
+    pub fn end(&self, table: Origin, has_come: bool) -> Result<(), Error> {
+        let notes = self.read()?;
+        if notes.is_empty() {
+            return Ok(());
+        }
         let has_ended =
             |note: &Note| note.table.job == table.job || (has_come && table.is_later_than(&note.table));
-        let waiting = || notes.iter().filter(|note| !note.has_failed && !has_ended(note));
-        for note in &notes {
-            let is_needed = match note.has_failed {
-                true => waiting().any(|other| note.table.is_later_than(&other.table)),
-                false => !has_ended(note),
-            };
-            if !is_needed {
-                place.remove(&note.name)?;
-            }
-        }
-        path.store().remove_folder(&path.path)
-    })
-}
-
-/// Tells whoever awaits an earlier table for a `folder` that there is to be none.
-pub(crate) fn report_failure(folder: &str, table: Origin) -> Result<(), Error> {
-    at(folder, |place| {
-        let place = held(place)?;
-        let is_awaited =
-            read(&place)?.iter().any(|note| !note.has_failed && table.is_later_than(&note.table));
-        if is_awaited { write(&place, table, FAILED) } else { Ok(()) }
-    })
-}
-
-/// Fails if a later batch than this `table`'s has said so.
-pub(crate) fn refuse_overtaken(folder: &str, table: Origin) -> Result<(), Error> {
-    let notes = at(folder, |place| read(&held(place)?))?;
-    if notes.iter().any(|note| note.has_failed && note.table.is_later_than(&table)) {
-        let reason = "a later batch's job of this name has failed, and an earlier table would pass for its result; \
-                      choose another folder";
-        return Err(Error::at(folder, reason));
+        let waiting = || notes.iter().filter(|note| note.state == State::Waiting && !has_ended(note));
+        let is_needed = |note: &Note| match note.state {
+            State::Waiting => !has_ended(note),
+            State::Failed => waiting().any(|other| note.table.is_later_than(&other.table)),
+            State::Lacking => !(has_come && has_ended(note)),
+        };
+        self.as_far_as_allowed(self.parent.child(&self.name).and_then(|place| {
+            notes.iter().filter(|note| !is_needed(note)).try_for_each(|note| place.remove(&note.name))?;
+            self.parent.store().remove_folder(&self.parent.reach(&self.name))
+        }))
     }
-    Ok(())
-}
 
-/// Works on the notes of a `folder`. There usually are none, and a user may have no rights beside it.
-fn at<T: Default>(folder: &str, work: impl Fn(&Place) -> io::Result<T>) -> Result<T, Error> {
-    let place = Place::at(&beside(folder.trim_end_matches('/'), PREFIX));
-    Outage::wait_out(|| match work(&place) {
-        Err(error) if Outage::behind(&error).is_some() => Err(cannot_write(&place.path, error)),
-        outcome => Ok(outcome.unwrap_or_default()),
-    })
-}
+    /// Tells whoever awaits an earlier table that there is to be none.
+    pub fn report_failure(&self, table: Origin) -> Result<(), Error> {
+        let is_awaited = |note: &Note| note.state == State::Waiting && table.is_later_than(&note.table);
+        match self.read()?.iter().any(is_awaited) {
+            true => self.leave(table, State::Failed, Mode::Private),
+            false => Ok(()),
+        }
+    }
 
-/// The same `place`, unless it is a link.
-fn held(place: &Place) -> io::Result<Place> {
-    let (parent, name) = place.path.rsplit_once('/').expect("it lies beside a folder");
-    Place::at(parent).child(name)
-}
+    /// Fails if a later batch than this `table`'s has noted a failure.
+    pub fn refuse_overtaken(&self, table: Origin) -> Result<(), Error> {
+        if self.read()?.iter().any(|note| note.state != State::Waiting && note.table.is_later_than(&table)) {
+            let reason = "a later batch's job of this name has failed, and an earlier table would pass for its result; \
+                          remove this record of that, or choose another folder";
+            return Err(Error::at(self.parent.show(&self.name), reason));
+        }
+        Ok(())
+    }
 
-fn write(place: &Place, table: Origin, state: &str) -> io::Result<()> {
-    table.job.map_or(Ok(()), |(id, at)| place.create_empty(&format!("{id}-{at}-{state}"), Mode::Private))
+    fn read(&self) -> Result<Vec<Note>, Error> {
+        self.as_far_as_allowed(self.parent.child(&self.name).and_then(|place| read(&place)))
+    }
+
+    /// There usually are no notes, and a user may have no rights beside the folder.
+    fn as_far_as_allowed<T: Default>(&self, outcome: io::Result<T>) -> Result<T, Error> {
+        as_far_as_known(&self.parent, outcome)
+    }
 }
 
 fn read(place: &Place) -> io::Result<Vec<Note>> {
     let parse = |name: String| {
-        let [id, at, state @ (WAITING | FAILED)] = Vec::from_iter(name.split('-'))[..] else { return None };
+        let [id, at, word] = Vec::from_iter(name.split('-'))[..] else { return None };
+        let state =
+            [State::Waiting, State::Failed, State::Lacking].into_iter().find(|it| it.word() == word)?;
         let mut table = Origin::of_next_job();
         table.job = Some((id.parse().ok()?, at.parse().ok()?));
-        Some(Note { has_failed: state == FAILED, table, name })
+        Some(Note { state, table, name })
     };
-    Ok(place.entries()?.into_iter().filter_map(|entry| parse(entry.name)).collect())
+    let files = place.entries()?.into_iter().filter(|entry| entry.kind == Kind::File);
+    Ok(files.filter_map(|entry| parse(entry.name)).collect())
 }

@@ -81,7 +81,7 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
     let place = Place::at(folder);
     change(&place, |_, contents| {
         publisher.admit(&place, contents)?;
-        awaited::refuse_overtaken(folder, publisher.table)?;
+        awaited::at(folder, |notes| notes.refuse_overtaken(publisher.table))?;
         let name = draft
             .file_name()
             .filter(|_| drafts_folder(folder).is_some())
@@ -103,7 +103,7 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
 /// It then fails if the folder holds another program's table.
 pub fn withdraw(folder: &str, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
-    awaited::report_failure(folder, publisher.table)?;
+    awaited::at(folder, |notes| notes.report_failure(publisher.table))?;
     empty(&place, |contents| publisher.withdraws(&place, contents))
 }
 
@@ -133,13 +133,8 @@ fn empty(place: &Place, must_go: impl Fn(&Contents) -> Result<bool, Error>) -> R
 
 /// Where the earlier table of `folder` is once it has been [set aside](set_aside).
 pub fn aside(folder: &str) -> String {
-    beside(folder, ASIDE_PREFIX)
-}
-
-/// The path of a `folder` with a `prefix` before its name.
-pub(crate) fn beside(folder: &str, prefix: &str) -> String {
     let (parent, name) = folder.rsplit_once('/').unwrap_or((".", folder));
-    format!("{parent}/{prefix}{name}")
+    format!("{parent}/{ASIDE_PREFIX}{name}")
 }
 
 /// That place, unless it is a link, a file, or a folder with a table that was not set aside there.

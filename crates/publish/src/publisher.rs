@@ -12,6 +12,10 @@ use phantom_store::{Error, Place};
 /// Why a folder that a later batch has used is refused.
 pub const LATER: &str = "this belongs to the table of a later batch, which an earlier one never replaces";
 
+/// Why a table is not deleted unless the user has said so.
+pub(crate) const UNASKED: &str = "this belongs to another download or export, whose files a lake's table may have adopted; \
+                      give --replace to delete them, or choose another folder";
+
 /// A command that means to put a table into a folder, or to leave none there because its job has failed.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Publisher {
@@ -64,10 +68,8 @@ impl Publisher {
     }
 
     fn check_is_asked_for(&self, place: &Place, contents: &Contents) -> Result<(), Error> {
-        let reason = "this belongs to another download or export, whose files a lake's table may have adopted; \
-                      give --replace to delete them, or choose another folder";
         match contents.origins().find(|&(_, found)| !self.replace && *found != self.table) {
-            Some((name, _)) => Err(Error::at(place.show(name), reason)),
+            Some((name, _)) => Err(Error::at(place.show(name), UNASKED)),
             None => Ok(()),
         }
     }

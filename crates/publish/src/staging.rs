@@ -12,9 +12,12 @@ use std::io;
 
 use serde::{Deserialize, Serialize};
 
+use crate::awaited::{Notes, State};
+use crate::publisher::UNASKED;
 pub use crate::{ATTEMPTS, Outcome, TurnId, contested, pause_before};
 use crate::{
-    Change, Contents, OwnFile, Publisher, STAGED_PREFIX, Shape, Source, Turn, cannot_write, version_and_shard,
+    Change, Contents, Origin, OwnFile, Publisher, STAGED_PREFIX, Shape, Source, Turn, cannot_write,
+    version_and_shard,
 };
 use phantom_store::{Error, Mode, NewFile, Place, if_there};
 
@@ -44,6 +47,9 @@ impl Folder {
     /// If its export `may_have_a_result`, it also fails at any later batch's table. That batch may have left that result's folder empty on purpose.
     pub fn check(&self, may_have_a_result: bool) -> Result<(), Error> {
         let failure = |error| cannot_write(&self.path, error);
+        if self.shards > 0 {
+            self.with_notes(Notes::refuse_overtaken)?;
+        }
         let Some(place) = if_there(self.open()).map_err(failure)? else { return Ok(()) };
         let contents = Contents::of(&place, Some(&self.version)).map_err(failure)?;
         match self.shards {
@@ -51,7 +57,7 @@ impl Folder {
                 Err(later)
             }
             0 => self.publisher.foresee(&place, &contents),
-            _ => self.publisher.admit(&place, &contents),
+            _ => self.admit(&place, &contents).map(drop),
         }
         // No flag would help in a lake's table, so that is the better reason.
         .or_else(|refusal| crate::refuse_logged_table(&place).and(Err(refusal)))
@@ -66,6 +72,48 @@ impl Folder {
         if self.is_joined() { Ok(()) } else { crate::refuse_partitions(&parent) }
     }
 
+    /// Leaves word that the table may come much later, so that a later batch's failure is noted.
+    pub fn announce(&self) -> Result<(), Error> {
+        self.leave_note(State::Waiting)
+    }
+
+    /// No note is needed where no table may be written.
+    fn leave_note(&self, state: State) -> Result<(), Error> {
+        if self.is_joined() {
+            return Ok(());
+        }
+        match self.create_destination() {
+            Ok(()) => self.with_notes(|notes, table| notes.leave(table, state, Mode::Inherited)),
+            Err(error) if error.outage().is_some() => Err(error),
+            Err(_) => Ok(()),
+        }
+    }
+
+    /// A joined table has no notes, since no failure empties its folder.
+    fn with_notes(&self, work: impl FnOnce(&Notes, Origin) -> Result<(), Error>) -> Result<(), Error> {
+        match self.open_parent() {
+            Ok(parent) if !self.is_joined() => work(&Notes::new(parent, self.name()), self.publisher.table),
+            _ => Ok(()),
+        }
+    }
+
+    /// Fails unless this table may take the place of the `contents`, and returns the version that is to be there.
+    ///
+    /// A job that is run again gives the same table in another version, whose files have other names. A lake's table may have adopted
+    /// the first ones, so they stay unless the user has said otherwise.
+    fn admit(&self, place: &Place, contents: &Contents) -> Result<Self, Error> {
+        self.publisher.admit(place, contents)?;
+        let first = contents.visible.first().filter(|_| contents.has_marker && !self.publisher.replace);
+        let Some((file, (version, _))) = first.and_then(|file| Some((file, file.part()?))) else {
+            return Ok(self.clone());
+        };
+        let found = Self { version: version.to_owned(), ..self.clone() };
+        match version == self.version || found.is_in_place(contents) {
+            true => Ok(found),
+            false => Err(Error::at(place.show(&file.name), UNASKED)),
+        }
+    }
+
     /// Makes the folder, and returns the shards that have yet to be staged. It fails if the folder holds a table that
     /// this one may not replace, and changes no file.
     pub fn prepare(&self) -> Result<Vec<u32>, Error> {
@@ -78,9 +126,12 @@ impl Folder {
             Ok((Contents::of(&place, Some(&self.version))?, place))
         };
         let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;
-        self.publisher.admit(&place, &contents)?;
-        let sources = self.sources(&contents);
-        Ok((0..self.shards).filter(|shard| !sources.contains_key(shard)).collect())
+        let sources = self.admit(&place, &contents)?.sources(&contents);
+        let unstaged = Vec::from_iter((0..self.shards).filter(|shard| !sources.contains_key(shard)));
+        if !unstaged.is_empty() {
+            self.with_notes(|notes, table| notes.leave(table, State::Waiting, Mode::Inherited))?;
+        }
+        Ok(unstaged)
     }
 
     /// Begins one shard's file. No two writers may give the same `writer` number for a shard.
@@ -98,6 +149,9 @@ impl Folder {
     /// The caller must prove that it still leads after this, and before it [finishes](Self::finish_publishing). Any later leader
     /// then finds the turn, and ends it.
     pub fn begin_publishing(&self) -> Result<Option<TurnId>, Error> {
+        if self.shards == 0 {
+            self.leave_note(State::Lacking)?;
+        }
         let begin = || {
             let place = match self.open() {
                 Err(error) if error.kind() == io::ErrorKind::NotFound && self.shards == 0 => return Ok(None),
@@ -111,7 +165,15 @@ impl Folder {
             }
             Ok(Some(Turn::open(&place, Mode::Inherited)?.leave_open()))
         };
-        begin().map_err(|error| cannot_write(&self.path, error))
+        let turn = begin().map_err(|error| cannot_write(&self.path, error))?;
+        if turn.is_none() {
+            self.end_notes()?;
+        }
+        Ok(turn)
+    }
+
+    fn end_notes(&self) -> Result<(), Error> {
+        self.with_notes(|notes, table| notes.end(table, self.shards > 0))
     }
 
     /// Puts the staged files in the place of the earlier table. After an interruption it may simply be begun again.
@@ -127,13 +189,14 @@ impl Folder {
             if self.shards == 0 {
                 return Ok(self.publisher.withdraws(&turn.place, contents)?.then_some(change));
             }
-            self.publisher.admit(&turn.place, contents)?;
-            if self.is_in_place(contents) && !turn.may_lose_files() {
+            let table = self.admit(&turn.place, contents)?;
+            self.with_notes(Notes::refuse_overtaken)?;
+            if table.is_in_place(contents) && !turn.may_lose_files() {
                 // A lake's table may have adopted the files under these names.
                 return Ok(Some(Change { kept: contents.names().into_iter().collect(), ..change }));
             }
-            change.version = Some(self.version.clone());
-            let sources = self.sources(contents);
+            change.version = Some(table.version.clone());
+            let sources = table.sources(contents);
             for shard in 0..self.shards {
                 let missing = || {
                     lacks_a_file = true;
@@ -143,7 +206,7 @@ impl Folder {
                     Error::at(&self.path, reason)
                 };
                 let source = *sources.get(&shard).ok_or_else(missing)?;
-                let name = turn.name_part(&self.version, shard);
+                let name = turn.name_part(&table.version, shard);
                 match source == name {
                     true => _ = change.kept.insert(name),
                     false => change.new.push((Source::Beside(source.to_owned()), name)),
@@ -151,6 +214,9 @@ impl Folder {
             }
             Ok(Some(change))
         });
+        if matches!(outcome, Ok(Outcome::Done)) {
+            self.end_notes()?;
+        }
         if lacks_a_file && !has_staged_twice { Ok(Outcome::Overtaken) } else { outcome }
     }
 
@@ -171,7 +237,7 @@ impl Folder {
         let mut staged = place.entries().map_err(|error| cannot_write(&self.path, error))?;
         staged.retain(|entry| entry.name.starts_with(&format!("{STAGED_PREFIX}{}-", self.version)));
         let _ = place.for_each(&staged, |entry| place.remove(&entry.name));
-        Ok(())
+        self.with_notes(|notes, table| notes.end(table, false))
     }
 
     fn is_in_place(&self, contents: &Contents) -> bool {

@@ -165,7 +165,7 @@ pub fn refuse_partitions(place: &Place) -> Result<(), Error> {
 }
 
 /// Takes what cannot be read for absent, unless an outage hides it. The write that follows would outlast that.
-fn as_far_as_known<T: Default>(place: &Place, outcome: io::Result<T>) -> Result<T, Error> {
+pub(super) fn as_far_as_known<T: Default>(place: &Place, outcome: io::Result<T>) -> Result<T, Error> {
     match outcome {
         Err(error) if Outage::behind(&error).is_some() => Err(cannot_write(&place.path, error)),
         outcome => Ok(outcome.unwrap_or_default()),

@@ -84,6 +84,22 @@ impl Caller {
     }
 }
 
+/// The hash of the token that a user's request has shown. Its body may take any time to arrive, and the token may end meanwhile.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ShownToken(Option<blake3::Hash>);
+
+impl ShownToken {
+    pub fn of(request: &Request) -> Self {
+        request.extensions().get().copied().unwrap_or_default()
+    }
+
+    /// Fails if it has been revoked. The operator's never is.
+    pub async fn check_again(self, server: &Server) -> Result<()> {
+        let Some(hash) = self.0 else { return Ok(()) };
+        server.service.user_with_token(&hash.to_hex()).await?.map(drop).ok_or_else(wrong_token)
+    }
+}
+
 /// Marks the response to a request that had a valid token.
 #[derive(Clone)]
 pub(crate) struct Authenticated;
@@ -118,11 +134,12 @@ pub(crate) async fn authenticate(
     }
     // What is read, or waited for, may have come about after the token's end. A change that was made must be told all the same.
     let may_show_later_state = request.method().is_safe() || Wait::is_asked_by(request.uri());
-    let must_check_again = caller.user().is_some() && may_show_later_state;
+    let token = ShownToken(caller.user().map(|_| shown));
+    request.extensions_mut().insert(token);
     request.extensions_mut().insert(caller);
     let mut response = next.run(request).await;
-    if must_check_again && response.status().is_success() {
-        server.service.user_with_token(&shown.to_hex()).await?.ok_or_else(wrong_token)?;
+    if may_show_later_state && response.status().is_success() {
+        token.check_again(&server).await?;
     }
     response.extensions_mut().insert(Authenticated);
     Ok(response)

@@ -3,7 +3,8 @@
 //! Nodes know no users. The coordinator checks who owns a result and signs its blobs' names, and a node serves
 //! any name with a fresh signature. A signed name is `BLOB~READER~PERMIT~EXPIRY~SIGNATURE`. The reader is a tag that
 //! stands for the user, so that the node can keep one user from taking all its connections and memory. The node asks the
-//! leader about a user's permit at every request, so a revocation ends their names at once. The operator's have none.
+//! leader about a user's permit at every request, and again while it sends, so a revocation ends their names and their downloads.
+//! The operator's have none.
 //!
 //! A blob that is larger than its user's share of that memory is read twice. It is checked before its first byte is sent, and
 //! then sent in slices. Its last slice is held back unless they all match the checksum again.
@@ -19,10 +20,11 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Router};
 use bytes::Bytes;
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{Blobs, CHECKSUM_HEADER, ErrorKind, Result, Service};
 use phantom_runtime::RunningChecksum;
 use tokio::runtime::Handle;
+use tokio::time::Instant;
 
 use crate::access::Caller;
 use crate::budget::{Budget, Lease, keeping};
@@ -44,6 +46,9 @@ const CHECKS_PER_USER: u32 = 8;
 
 /// How much of a large blob is read at a time. A connection asks for a slice while the end of the last is still leaving, so it holds two.
 const SLICE: usize = 256 << 10;
+
+/// For how long after the leader's word a node goes on sending a user's blob.
+const PERMITTED_FOR: Duration = Duration::from_millis(100);
 
 /// Signs blobs' names, and checks them.
 #[derive(Clone)]
@@ -178,9 +183,8 @@ async fn blob(
 ) -> Result<impl IntoResponse, Failure> {
     let Permission { blob, reader, permit } = server.signer.check(&name)?;
     connection.belongs_to(reader).await;
-    if !permit.is_empty() {
-        server.check_permit(reader, permit).await?;
-    }
+    server.check_permit(reader, permit).await?;
+    let permitted_at = Instant::now();
 
     let turn = server.reading.take(reader, 1).await;
     let (size, turn) = server.ask(blob, turn, |blobs, blob| async move { blobs.size(&blob).await }).await?;
@@ -194,14 +198,39 @@ async fn blob(
         (CONTENT_LENGTH.as_str(), size.to_string()),
         (CONTENT_TYPE.as_str(), "application/octet-stream".into()),
     ];
-    if is_whole {
-        return Ok((headers, Body::from(first)));
-    }
     let mut sent = RunningChecksum::default();
-    sent.add(&first);
+    if !is_whole {
+        sent.add(&first);
+    }
     let offset = first.len() as u64;
+    let gate = Gate { server: server.clone(), reader: reader.into(), permit: permit.into(), permitted_at };
+    let starts = (0..first.len()).step_by(SLICE);
+    let first = starts.map(move |start| Ok(first.slice(start..first.len().min(start + SLICE))));
     let rest = Rest { blob: blob.into(), reader: reader.into(), server, lease, size, checksum, offset, sent };
-    Ok((headers, Body::from_stream(stream::iter([Ok(first)]).chain(stream::try_unfold(rest, Rest::next)))))
+    let slices = stream::iter(first).chain(stream::try_unfold(rest, Rest::next)).boxed();
+    let permitted = stream::try_unfold((gate, slices), |(mut gate, mut slices)| async move {
+        let Some(slice) = slices.try_next().await? else { return Ok(None) };
+        gate.pass().await.map(|()| Some((slice, (gate, slices))))
+    });
+    Ok((headers, Body::from_stream(permitted)))
+}
+
+/// Ends a blob short of its length once its permit is void. A reader could otherwise hold any number open, and read them much later.
+struct Gate {
+    server: Arc<BlobServer>,
+    reader: String,
+    permit: String,
+    permitted_at: Instant,
+}
+
+impl Gate {
+    async fn pass(&mut self) -> Result<()> {
+        if self.permitted_at.elapsed() >= PERMITTED_FOR {
+            self.server.check_permit(&self.reader, &self.permit).await?;
+            self.permitted_at = Instant::now();
+        }
+        Ok(())
+    }
 }
 
 /// What has yet to be sent of a large blob. Between slices it holds nothing but its lease.
@@ -242,6 +271,9 @@ impl Rest {
 
 impl BlobServer {
     async fn check_permit(&self, reader: &str, permit: &str) -> Result<()> {
+        if permit.is_empty() {
+            return Ok(());
+        }
         let turn = self.checking.take(reader, 1).await;
         let (holds, _) =
             self.ask(permit, turn, |blobs, permit| async move { blobs.is_permitted(&permit).await }).await?;
@@ -282,7 +314,7 @@ impl BlobServer {
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+    use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
     use tokio::io::{AsyncReadExt, AsyncWriteExt};
     use tokio::net::{TcpListener, TcpStream};
@@ -300,6 +332,7 @@ mod tests {
     #[derive(Default)]
     struct Sevens {
         checks: AtomicUsize,
+        is_revoked: AtomicBool,
         /// One reference for each slice that is in memory, and one more.
         slices: Arc<()>,
     }
@@ -311,7 +344,7 @@ mod tests {
         }
 
         async fn is_permitted(&self, _: &str) -> Result<bool> {
-            Ok(true)
+            Ok(!self.is_revoked.load(SeqCst))
         }
 
         async fn read(&self, name: &str, offset: u64, most: usize) -> Result<(Bytes, u32)> {
@@ -378,6 +411,18 @@ mod tests {
         let ask = serve(Arc::default()).await;
         let _stalled = ask("sound", Caller::User("eve".into())).await;
         assert!(body(ask("sound", Caller::Operator).await).await == vec![7; SIZE]);
+    }
+
+    #[tokio::test]
+    async fn a_blob_that_is_being_sent_ends_with_its_permit() {
+        let blobs = Arc::<Sevens>::default();
+        let ask = serve(blobs.clone()).await;
+        for is_revoked in [false, true] {
+            let socket = ask("sound", Caller::User("eve".into())).await;
+            blobs.is_revoked.store(is_revoked, SeqCst);
+            tokio::time::sleep(PERMITTED_FOR).await;
+            assert_eq!(body(socket).await.len() < SIZE, is_revoked);
+        }
     }
 
     #[tokio::test]

@@ -19,7 +19,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
 use crate::Server;
-use crate::access::Caller;
+use crate::access::{Caller, ShownToken};
 use crate::at_work::{AtWork, Try};
 use crate::bound::Bound;
 use crate::budget::Lease;
@@ -75,6 +75,7 @@ where
 
     async fn from_request(request: Request, server: &Arc<Server>) -> Result<Self, Failure> {
         let caller = request.extensions().get::<Caller>().expect("the route is guarded").clone();
+        let token = ShownToken::of(&request);
         let kind = request.headers().get(CONTENT_TYPE).and_then(|kind| kind.to_str().ok());
         if !kind.is_some_and(|kind| kind.to_ascii_lowercase().starts_with("application/json")) {
             return Err(Invalid
@@ -115,6 +116,7 @@ where
         let parse =
             spawn_blocking(move || serde_json::from_slice(&text).map(|Strict(value)| Self { value, memory }));
         let parsed = parse.await.expect("parsing does not panic");
+        token.check_again(server).await?;
         Ok(parsed.map_err(|error| Invalid.because(describe(&error)))?)
     }
 }

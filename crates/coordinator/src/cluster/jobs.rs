@@ -26,8 +26,7 @@ impl Cluster {
         if let Some(batch) = jobs::repeated_batch(self.view(), &checked)? {
             return snapshots::check_is_recent(self.view(), &checked).map(|()| batch);
         }
-        let (rights, loader) = snapshots::check_loader(self.view(), &checked)?;
-        snapshots::check_is_recent(self.view(), &checked)?;
+        let loader = jobs::admit_new_batch(self.view(), &checked)?;
         let CheckedBatch {
             key,
             graph,
@@ -50,12 +49,6 @@ impl Cluster {
                 .map(|snapshot| (snapshot.id(), snapshot.input.clone(), snapshot.origin.proof))?,
         };
         let load = load.map(|load| load.key.clone());
-        if checked.snapshot != Some(snapshot) || checked.rights != rights {
-            return Err(outdated(&graph));
-        }
-        self.tables.jobs.quotas().allow_jobs(&lines)?;
-        self.tables.jobs.quotas().allow_in_store(&lines, self.tables.room)?;
-        users::allow_results(self.view(), &lines)?;
 
         let needs_grant = user.is_some();
         let (batch, ids) = self.tables.root.draw_ids(lines.len(), &mut self.cx);

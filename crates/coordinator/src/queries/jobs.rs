@@ -7,8 +7,8 @@ use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus
 use phantom_protocol::Snapshot;
 
 use super::uses::{Lack, lack_of};
-use super::{batches, results};
-use crate::admission::{CheckedBatch, EarlierJobs};
+use super::{batches, results, snapshots, users};
+use crate::admission::{CheckedBatch, EarlierJobs, outdated};
 use crate::replication::Survey;
 use crate::rights::{self, Rights};
 use crate::runs::Work;
@@ -86,6 +86,22 @@ pub fn readable(view: View, ids: &BTreeSet<JobId>, user: Option<&str>) -> Earlie
     let jobs = ids.iter().filter_map(|&id| view.tables.jobs.job(id).ok());
     let readable = jobs.filter(|job| rights::owns(user, job));
     readable.map(|job| (job.id, job.line.clone())).collect()
+}
+
+/// Fails unless a batch that is no repeat would be accepted now. It returns the loader of its snapshot.
+pub fn admit_new_batch(view: View, batch: &CheckedBatch) -> Result<Option<String>> {
+    let (rights, loader) = snapshots::check_loader(view, batch)?;
+    snapshots::check_is_recent(view, batch)?;
+    let snapshot = match view.loads.named(&batch.graph) {
+        Some(load) => load.id,
+        None => view.tables.snapshots.named(&batch.graph)?.id(),
+    };
+    if batch.snapshot != Some(snapshot) || batch.rights != rights {
+        return Err(outdated(&batch.graph));
+    }
+    view.tables.jobs.quotas().allow_jobs(&batch.jobs)?;
+    view.tables.jobs.quotas().allow_in_store(&batch.jobs, view.tables.room)?;
+    users::allow_results(view, &batch.jobs).map(|()| loader)
 }
 
 /// The batch of which a submission is a repeat. A key that was used for other jobs, or on another snapshot, is

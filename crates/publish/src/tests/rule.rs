@@ -32,9 +32,7 @@ impl Command {
     fn run(self, path: &str, looks_first: bool) -> Result<(), Error> {
         let publisher = Publisher { replace: self.replace, ..replacing(&self.label()) };
         if matches!(self.shape, Shape::Exported | Shape::Joined) {
-            let version = format!("{:08x}{:08x}", self.batch, self.shape as u8);
-            let shards = if self.has_failed { 0 } else { SHARDS };
-            return self.export(&Folder { path: path.into(), depth_in_root: 0, version, shards, publisher });
+            return self.export(&self.folder(path));
         }
         if self.has_failed {
             return output::withdraw(path, publisher);
@@ -47,6 +45,13 @@ impl Command {
         let mut draft = tempfile::NamedTempFile::new_in(drafts).unwrap();
         draft.write_all(&file_of(self.label())).unwrap();
         output::publish(path, draft.path(), publisher)
+    }
+
+    fn folder(self, path: &str) -> Folder {
+        let publisher = Publisher { replace: self.replace, ..replacing(&self.label()) };
+        let version = format!("{:08x}{:08x}", self.batch, self.shape as u8);
+        let shards = if self.has_failed { 0 } else { SHARDS };
+        Folder { path: path.into(), depth_in_root: 0, version, shards, publisher }
     }
 
     fn export(self, folder: &Folder) -> Result<(), Error> {
@@ -193,6 +198,56 @@ fn a_command_that_still_waits_does_not_fill_a_folder_that_a_later_failure_has_le
             assert_eq!(seen(path).0, failed < 2);
             crate::awaited::end(path, table, true).unwrap();
             assert!(Place::at(parent).entries().unwrap().iter().all(|entry| entry.name == "near"));
+        });
+    }
+}
+
+#[test]
+fn a_folder_that_a_failed_export_has_left_empty_takes_no_earlier_table() {
+    for shape in [Shape::Downloaded, Shape::Exported] {
+        on_both(|parent| {
+            let path = &format!("{parent}/near");
+            for batch in [2, 3] {
+                Command { has_failed: true, ..Command::new(Shape::Exported, batch) }.run(path, true).unwrap();
+            }
+            assert_eq!(files(&format!("{parent}/.awaited-near")).len(), 1);
+            let refusal = Command::new(shape, 2).run(path, true).unwrap_err();
+            assert!(refusal.to_string().contains("has failed") && !seen(path).0, "{refusal}");
+            // The job that failed has been run again.
+            Command::new(Shape::Exported, 3).run(path, true).unwrap();
+            assert_eq!(files(parent), [("near".to_owned(), None)]);
+        });
+    }
+}
+
+#[test]
+fn an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure() {
+    for (failed, is_being_written) in [(1, false), (3, false), (3, true)] {
+        on_both(|parent| {
+            let path = &format!("{parent}/near");
+            let export = Command::new(Shape::Exported, 2);
+            let folder = export.folder(path);
+            match is_being_written {
+                true => folder.create_destination().and_then(|()| folder.prepare()).map(drop).unwrap(),
+                false => folder.announce().unwrap(),
+            }
+            Command { has_failed: true, ..Command::new(Shape::Downloaded, failed) }.run(path, true).unwrap();
+            assert_eq!(export.run(path, true).is_ok(), failed < 2);
+            assert_eq!(seen(path).0, failed < 2);
+        });
+    }
+}
+
+#[test]
+fn the_export_of_a_job_that_was_run_again_deletes_no_file_unasked() {
+    for (replace, shards) in [(false, SHARDS), (false, SHARDS + 1), (true, SHARDS)] {
+        on_both(|path| {
+            let export = Command { replace, ..Command::new(Shape::Exported, 1) };
+            export.run(path, true).unwrap();
+            let before = files(path);
+            let outcome = export.export(&Folder { version: "f".repeat(16), shards, ..export.folder(path) });
+            assert_eq!(outcome.is_ok(), shards == SHARDS, "{outcome:?}");
+            assert_eq!(files(path) == before, !replace);
         });
     }
 }
