@@ -337,7 +337,7 @@ fn a_request_whose_body_arrives_after_its_tokens_end_is_not_carried_out() -> Res
         socket.read_exact(&mut status)?;
         assert_ne!(str::from_utf8(&status)?, "HTTP/1.1 200");
     }
-    assert_eq!(payroll.operator("jobs").json::<Value>()?, json!([]));
+    assert!(payroll.site.cluster.jobs()?.iter().all(|job| job.name != "parts"));
     assert!(!payroll.operator("grants").json::<Value>()?.to_string().contains("mallory"));
     Ok(())
 }

@@ -103,7 +103,11 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
 /// It then fails if the folder holds another program's table.
 pub fn withdraw(folder: &str, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
-    awaited::at(folder, |notes| notes.report_failure(publisher.table))?;
+    let is_being_exported = !survey(&place)?.staged.is_empty();
+    awaited::at(folder, |notes| match is_being_exported {
+        true => notes.leave(publisher.table, awaited::State::Lacking, Mode::Inherited),
+        false => notes.report_failure(publisher.table),
+    })?;
     empty(&place, |contents| publisher.withdraws(&place, contents))
 }
 

@@ -127,11 +127,7 @@ impl Folder {
         };
         let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;
         let sources = self.admit(&place, &contents)?.sources(&contents);
-        let unstaged = Vec::from_iter((0..self.shards).filter(|shard| !sources.contains_key(shard)));
-        if !unstaged.is_empty() {
-            self.with_notes(|notes, table| notes.leave(table, State::Waiting, Mode::Inherited))?;
-        }
-        Ok(unstaged)
+        Ok((0..self.shards).filter(|shard| !sources.contains_key(shard)).collect())
     }
 
     /// Begins one shard's file. No two writers may give the same `writer` number for a shard.
@@ -149,7 +145,7 @@ impl Folder {
     /// The caller must prove that it still leads after this, and before it [finishes](Self::finish_publishing). Any later leader
     /// then finds the turn, and ends it.
     pub fn begin_publishing(&self) -> Result<Option<TurnId>, Error> {
-        if self.shards == 0 {
+        if self.shards == 0 && self.will_be_empty().map_err(|error| cannot_write(&self.path, error))? {
             self.leave_note(State::Lacking)?;
         }
         let begin = || {
@@ -170,6 +166,11 @@ impl Folder {
             self.end_notes()?;
         }
         Ok(turn)
+    }
+
+    fn will_be_empty(&self) -> io::Result<bool> {
+        let Some(place) = if_there(self.open())? else { return Ok(true) };
+        Ok(matches!(self.publisher.withdraws(&place, &Contents::of(&place, None)?), Ok(true)))
     }
 
     fn end_notes(&self) -> Result<(), Error> {

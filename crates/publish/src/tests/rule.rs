@@ -228,7 +228,11 @@ fn an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure()
             let export = Command::new(Shape::Exported, 2);
             let folder = export.folder(path);
             match is_being_written {
-                true => folder.create_destination().and_then(|()| folder.prepare()).map(drop).unwrap(),
+                true => {
+                    folder.create_destination().and_then(|()| folder.prepare()).unwrap();
+                    let mut file = folder.stage(0, 0).unwrap();
+                    file.write_all(&file_of(export.label())).and_then(|()| file.commit()).unwrap();
+                }
                 false => folder.announce().unwrap(),
             }
             Command { has_failed: true, ..Command::new(Shape::Downloaded, failed) }.run(path, true).unwrap();
