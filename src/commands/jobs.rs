@@ -109,10 +109,14 @@ impl Selection {
         let lacks_result =
             |job: &JobStatus| job.state.has_ended() && (job.rows.is_none() || job.error.is_some());
         let batch = self.batch;
-        let (ids, removed) = self.resolve(client, lacks_result).await?;
+        let named = BTreeSet::from_iter(self.ids.clone());
+        // Only the leader knows which results have lost their snapshot's columns. It leaves the others as they are.
+        let (ids, removed) = self.resolve(client, |job| job.state.has_ended()).await?;
         // A job that uses a failed one would fail again at once, so it is queued after that one.
         let mut pending = for_each_job(&ids, |id| client.job(id)).await?;
         let endings: BTreeMap<_, _> = pending.iter().map(|job| (job.id, job.ended_at)).collect();
+        let whole = pending.iter().filter(|job| !lacks_result(job) && !named.contains(&job.id));
+        let whole = BTreeSet::from_iter(whole.map(|job| (job.id, job.ended_at)));
         let mut jobs = Vec::new();
         while !pending.is_empty() {
             let ids: BTreeSet<_> = pending.iter().map(|job| job.id).collect();
@@ -120,6 +124,7 @@ impl Selection {
             let ready: Vec<_> = ready.map(|job| job.id).collect();
             jobs.extend(for_each_job(&ready, |id| client.rerun(id, endings[&id])).await?);
         }
+        jobs.retain(|job| !whole.contains(&(job.id, job.ended_at)));
         if let Some(batch) = batch.filter(|_| removed > 0) {
             bail!(ErrorKind::NotFound.because(format!(
                 "{removed} jobs of batch {batch} have been removed, and must be submitted again; {} others were rerun",

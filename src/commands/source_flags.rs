@@ -148,7 +148,7 @@ impl Tables {
             allow_empty: self.allow_empty,
             allow_unmatched: self.allow_unmatched,
             allow_unmarked: self.allow_unmarked,
-            roots: None,
+            ..Files::default()
         };
         if let Some(path) = &self.spec {
             read_spec(path, &mut files).with_context(|| format!("--spec {}", path.display()))?;

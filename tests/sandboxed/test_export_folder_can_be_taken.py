@@ -1,12 +1,13 @@
 """Someone who can write in Bob's export folder marks it as Eve's too."""
 
+import os
+
 import pytest
 
 from .rigs import SCRATCH, Cluster, write_file
 
 
-@pytest.mark.known_issue("export-folder-can-be-taken")
-def test_a_planted_mark_gives_nobody_anothers_folder() -> None:
+def plant_and_export(account: int) -> None:
     root = SCRATCH / "root"
     root.mkdir()
     cluster = Cluster(2, "--export-root", str(root))
@@ -15,6 +16,18 @@ def test_a_planted_mark_gives_nobody_anothers_folder() -> None:
     for name, token in ("his", bob), ("hers", eve):
         cluster.run("submit", "g", cluster.batch({"name": name, "algorithm": "cc"}), "--wait", token=token)
     cluster.run("export", "1", "--to", root / "bob", token=bob)
-    (root / "bob" / ".owner-eve").touch()
+    mark = root / "bob" / ".owner-eve"
+    mark.touch()
+    os.chown(mark, account, -1)
     export = cluster.attempt("export", "2", "--to", root / "bob", token=eve, seconds=60)
-    assert export.returncode != 0, "Eve has exported into Bob's folder"
+    assert "is not yours" in export.stderr, f"Eve was not kept out of Bob's folder: {export.stderr}"
+
+
+def test_a_mark_that_another_account_has_planted_gives_nobody_a_folder() -> None:
+    plant_and_export(1234)
+
+
+@pytest.mark.known_issue("export-folder-can-be-taken")
+def test_a_planted_mark_gives_nobody_anothers_folder() -> None:
+    """Nothing tells it from the operator's, as in S3."""
+    plant_and_export(os.geteuid())

@@ -1,4 +1,4 @@
-"""A user loads the operator's input from a load root, though one of its columns is closed to her."""
+"""A user loads the operator's input from a load root before the operator does, though one of its columns is closed to her."""
 
 import pytest
 
@@ -6,15 +6,15 @@ from .rigs import SCRATCH, Cluster
 
 
 @pytest.mark.known_issue("load-root-opens-closed-columns")
-def test_a_closed_column_cannot_be_loaded_again() -> None:
+def test_a_closed_column_cannot_be_loaded_first() -> None:
     root = SCRATCH / "root"
     root.mkdir()
     (root / "pay.csv").write_text("src,dst,wage\n1,2,4711\n")
     cluster = Cluster(2, "--load-root", str(root))
     source = ["--edges", str(root / "pay.csv"), "--edge-columns", "wage"]
-    cluster.run("load", "pay", *source)
     eve = cluster.user("eve")
-    cluster.run("grant", "*", "--user", "eve", "--except", "wage")
+    cluster.run("grant", "*", "--user", "eve", "--except", "wage", "--allow-unknown-columns")
     cluster.attempt("load", "mine", *source, token=eve, seconds=60)
+    cluster.run("load", "pay", *source)
     rows = cluster.attempt("edges", "mine", "--at", "1", token=eve, seconds=60)
     assert "4711" not in rows.stdout, f"she has read: {rows.stdout}"

@@ -29,6 +29,7 @@ pub struct ExportRequest {
     #[serde(default)]
     pub replace: bool,
     /// Writes no table, and only fails if one that is there would refuse it. The jobs need not have ended, nor be on one snapshot.
+    /// Beside the folder of a job that has not ended, it leaves word that its table is awaited.
     #[serde(default)]
     pub check_only: bool,
     /// When the first of the jobs was submitted, if the caller knows. It travels in the query.

@@ -108,6 +108,12 @@ pub struct Files {
     /// The folders in which every file on a disk must lie, unless the operator asks. No client can send them.
     #[serde(skip)]
     pub roots: Option<Vec<String>>,
+    /// The paths in those that hold a column which is closed to the user.
+    #[serde(skip)]
+    pub closed: Vec<String>,
+    /// Whether it repeats a load of the operator's, whose links were read as they were spelled.
+    #[serde(skip)]
+    pub keeps_links: bool,
 }
 
 impl Files {
@@ -257,8 +263,11 @@ pub struct Graph {
     #[serde(default)]
     #[schema(value_type = Option<Object>)]
     pub source: Option<serde_json::Value>,
-    /// Whether both copies of some shard are gone, so that it must be loaded again.
+    /// Whether no copy of some shard can be read. Unless it `may_return`, it must be loaded again.
     pub lost: bool,
+    /// Whether all that is lost may be on nodes that are down, or that hold it back because they cannot read it for now.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_return: bool,
 }
 
 /// What a load has taken from an earlier snapshot.

@@ -22,7 +22,7 @@ use tokio::task::JoinSet;
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
 use crate::origin::Asked;
-use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
+use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, user_loads, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
@@ -139,7 +139,8 @@ impl Coordinator {
         let leadership = self.leadership()?;
         if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
-            let LoadRequest { source, mirroring, user, .. } = request.load.clone();
+            let LoadRequest { mirroring, user, .. } = &request.load;
+            let source = leadership.peek(|view| user_loads::source(view, &request.load));
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);

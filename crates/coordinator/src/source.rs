@@ -177,6 +177,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_unmatched,
         allow_unmarked,
         roots,
+        closed,
+        keeps_links,
     } = files;
     let types = types.into_iter().map(|(column, kind)| match kind.parse() {
         Ok(kind) => Ok((column, kind)),
@@ -211,6 +213,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_unmatched,
         allow_unmarked,
         roots,
+        closed,
+        keeps_links,
         wants_contents: false,
     })
 }

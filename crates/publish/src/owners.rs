@@ -5,11 +5,12 @@
 //! `.owner-USER` in that folder says so. No job's name begins with a dot, and no destination may have such a name
 //! in it, so no export can make or remove one.
 
-use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
+use std::{fs, io};
 
 use crate::cannot_write;
-use phantom_store::{Error, Kind, Mode, Place};
+use phantom_store::{Error, Kind, Mode, Moves, Place};
 
 pub(super) const MARK_PREFIX: &str = ".owner-";
 
@@ -29,18 +30,25 @@ pub fn claim(folder: &str, user: &str, may_take: bool) -> Result<bool, Error> {
         let root = Place::at(root);
         root.create()?;
         let place = root.create_child(name, Mode::Private)?;
-        let is_marked = || {
-            io::Result::Ok(
-                place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File),
-            )
-        };
         if may_take && place.entries()?.is_empty() {
             place.create_empty(&mark, Mode::Private)?;
             place.sync()?;
         }
-        is_marked()
+        let is_marked = place.entries()?.iter().any(|entry| entry.name == mark && entry.kind == Kind::File);
+        Ok(is_marked && is_genuine(&root, &place, &mark)?)
     };
     claim().map_err(|error| cannot_write(folder, error))
+}
+
+/// Whether a `mark` was made by an account that may give its folder away: this process's, the superuser's, or that which owns the folder
+/// or the `root`. Others may be allowed to add files there. S3 does not say who has made an object.
+fn is_genuine(root: &Place, folder: &Place, mark: &str) -> io::Result<bool> {
+    if folder.store().moves() != Moves::ByRename {
+        return Ok(true);
+    }
+    let owner = |place: &Place, name| fs::metadata(place.reach(name)).map(|found| found.uid());
+    let trusted = [0, rustix::process::geteuid().as_raw(), owner(root, "")?, owner(folder, "")?];
+    Ok(trusted.contains(&owner(folder, mark)?))
 }
 
 /// The file that lets `user` write in `folder`.

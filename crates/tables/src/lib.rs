@@ -13,6 +13,7 @@
 
 mod ambiguities;
 mod checks;
+mod closed;
 mod csv;
 mod edge_columns;
 mod extents;
@@ -105,6 +106,10 @@ pub struct Input {
     pub allow_unmarked: bool,
     /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
     pub roots: Option<Vec<String>>,
+    /// Paths of which nothing may be read.
+    pub closed: Vec<String>,
+    /// Whether links are read as they are spelled even within the `roots`, as they are without any.
+    pub keeps_links: bool,
     /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
     pub wants_contents: bool,
 }

@@ -19,7 +19,12 @@ use crate::{Checks, Error, Input, Join, Plan, Split, finds};
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
     pub fn plan(&self) -> Result<Plan, Error> {
-        outage::await_descriptors(|| self.plan_tables())
+        outage::await_descriptors(|| {
+            let closed = crate::closed::Closed::apart_from(self)?;
+            let plan = self.plan_tables()?;
+            plan.files().try_for_each(|file| closed.check(&file.path))?;
+            Ok(plan)
+        })
     }
 
     /// All paths that it names.
@@ -30,7 +35,8 @@ impl Input {
 
     fn plan_tables(&self) -> Result<Plan, Error> {
         let mut tables = self.tables()?;
-        finds::follow_links(tables.iter_mut().flat_map(|table| &mut table.paths), self.roots.as_deref());
+        let roots = self.roots.as_deref().filter(|_| !self.keeps_links);
+        finds::follow_links(tables.iter_mut().flat_map(|table| &mut table.paths), roots);
         let mut warnings = Vec::new();
         let all = Findings::gather(self, &tables, &mut warnings)?;
         if let Some(name) = self.types.keys().find(|name| !all.iter().any(|it| it.has(name))) {

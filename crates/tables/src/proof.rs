@@ -121,7 +121,7 @@ impl Plan {
     }
 
     /// All that it reads. A file of deletes comes once for each file that it concerns.
-    fn files(&self) -> impl Iterator<Item = &File> {
+    pub(crate) fn files(&self) -> impl Iterator<Item = &File> {
         self.first_splits().flat_map(Split::files)
     }
 

@@ -11,5 +11,6 @@ pub mod reports;
 pub mod reruns;
 pub mod results;
 pub mod snapshots;
+pub mod user_loads;
 pub mod users;
 pub mod uses;

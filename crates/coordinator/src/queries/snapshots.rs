@@ -374,7 +374,9 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
 pub fn graph(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Graph {
     // Earlier releases kept one row for each edge, and did not record it.
     let rows = snapshot.graph.rows.max(snapshot.graph.edges);
-    let mut graph = Graph { lost: view.is_lost(snapshot.id()), rows, ..snapshot.graph.clone() };
+    let lost = view.is_lost(snapshot.id());
+    let may_return = lost && view.presence_of(snapshot.id()) != Presence::Gone;
+    let mut graph = Graph { lost, may_return, rows, ..snapshot.graph.clone() };
     if !snapshot.may_be_removed_by(user) {
         let rights = rights::to_snapshot(view, user, snapshot);
         for columns in [&mut graph.columns, &mut graph.edge_columns] {

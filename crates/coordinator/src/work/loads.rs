@@ -330,6 +330,7 @@ impl Load {
             loaded_at: None,
             source: Some(self.asked.source.clone()),
             lost: false,
+            may_return: false,
         };
         let origin_pieces = summary.shards.iter().map(|shard| shard.origin_pieces as u32);
         SnapshotRecord {

@@ -25,8 +25,7 @@ pub fn write(
     plainly: impl FnOnce(Object) -> io::Result<()>,
 ) -> io::Result<()> {
     let object = Object::at(&turn.place.show(name))?;
-    let by_upload = || {
-        let upload = Upload::begin(object.clone())?;
+    let complete = |upload: Upload| {
         let record = record(turn, name, &upload.id)?;
         let part = fill(&upload)?;
         // Whoever ends the turn from now on finds the record.
@@ -37,7 +36,8 @@ pub fn write(
         let _ = turn.own.remove(&record);
         Ok(())
     };
-    match by_upload() {
+    let by_upload = |upload: Upload| complete(upload.clone()).inspect_err(|_: &io::Error| upload.abandon());
+    match Upload::begin(object.clone()).and_then(by_upload) {
         Err(refusal) if Outage::behind(&refusal).is_none() => turn.check().and_then(|()| plainly(object)),
         outcome => outcome,
     }

@@ -17,6 +17,7 @@ use serde::Deserialize;
 use super::errors::explain;
 use super::object::Object;
 use super::runtime::wait;
+use crate::Outage;
 use crate::error::refusal;
 
 /// Nothing of it can be seen until it is completed.
@@ -68,6 +69,35 @@ impl Upload {
         let Self { object: Object { bucket, key }, id } = self;
         wait(async move { bucket.end_upload(&key, &id, None).await })
     }
+
+    /// Aborts one that is no longer wanted. The outage that has ended it may fail that too, so it is then repeated in the background.
+    pub fn abandon(self) {
+        wait(try_through_outage(move || {
+            let Self { object: Object { bucket, key }, id } = self.clone();
+            async move { bucket.end_upload(&key, &id, None).await }
+        }));
+    }
+}
+
+/// Makes a `request` once, and leaves any further tries to a task, which pauses twice as long before each.
+async fn try_through_outage<F>(request: impl Fn() -> F + Send + 'static)
+where
+    F: Future<Output = io::Result<()>> + Send,
+{
+    /// These take about an hour.
+    const TRIES: u32 = 12;
+    let is_outage = |outcome: io::Result<()>| outcome.is_err_and(|error| Outage::behind(&error).is_some());
+    if !is_outage(request().await) {
+        return;
+    }
+    tokio::spawn(async move {
+        for tried in 0..TRIES {
+            tokio::time::sleep(Outage::PAUSE * (1 << tried)).await;
+            if !is_outage(request().await) {
+                break;
+            }
+        }
+    });
 }
 
 /// A connection for copying parts. The library has no such call, and looks for a part's tag in a header, where S3 gives that of
@@ -104,5 +134,24 @@ impl HttpService for PartCopier {
             _ => head.status = StatusCode::NOT_IMPLEMENTED,
         }
         Ok(HttpResponse::from_parts(head, body.into()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+    use super::*;
+
+    #[test]
+    fn an_abort_that_meets_an_outage_is_repeated_until_it_is_served() {
+        let (tried, tries) = std::sync::mpsc::channel();
+        let is_down = AtomicBool::new(true);
+        wait(try_through_outage(move || {
+            tried.send(()).unwrap();
+            let outage = io::Error::other(Outage::new("it is down".into(), true));
+            std::future::ready(if is_down.swap(false, SeqCst) { Err(outage) } else { Ok(()) })
+        }));
+        assert_eq!(tries.iter().count(), 2);
     }
 }

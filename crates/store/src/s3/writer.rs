@@ -9,6 +9,7 @@ use object_store::{MultipartId, ObjectStoreExt, PutPayloadMut};
 use super::errors::explain;
 use super::object::Object;
 use super::runtime::{Pending, wait};
+use super::upload::Upload;
 use crate::{NewFile, Outage};
 
 /// S3 takes no smaller part, except for the last, and no more parts.
@@ -159,10 +160,8 @@ impl io::Write for Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.sending.clear();
-        if let Some(upload) = self.upload.take() {
-            let Object { bucket, key } = self.object.clone();
-            // If this fails too, the parts are left to the bucket's rule for incomplete uploads.
-            let _ = wait(async move { bucket.uploads().abort_multipart(&key, &upload).await });
+        if let Some(id) = self.upload.take() {
+            Upload { object: self.object.clone(), id }.abandon();
         }
     }
 }

@@ -135,6 +135,7 @@ fn a_job_whose_snapshot_is_withheld_is_told_which_node_to_look_at_and_runs_once_
     rig.wait(100);
     let error = rig.job(2).error.unwrap();
     assert!(error.contains("node n0 holds back data that it cannot read, and its log says why"), "{error}");
+    assert!(rig.cluster.graphs()[0].may_return);
 
     rig.disks = sound;
     rig.withholding = 0..0;

@@ -113,6 +113,19 @@ fn the_last_machine_of_a_rack_sits_out_only_for_several_cuts_and_keeps_its_copie
 }
 
 #[test]
+fn the_default_quota_counts_no_room_that_only_one_rack_has() {
+    for (rooms, room) in [([10, 10, 500, 500], 20), ([10, 500, 10, 500], 510)] {
+        let mut rig = Rig::new(4, None);
+        rig.label(&[0, 0, 1, 1]);
+        for (node, bytes) in rooms.into_iter().enumerate() {
+            let free_space = Some(phantom_storage::FreeSpace { device: 0, bytes });
+            rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+        }
+        assert_eq!(crate::queries::users::room(rig.cluster.view()), Some(room));
+    }
+}
+
+#[test]
 fn the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down() {
     for (rooms, total) in [([10, 10, 10, 900], 30), ([10, 20, 300, 0], 330)] {
         let mut rig = Rig::new(4, None);
