@@ -23,7 +23,7 @@ use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
 use crate::leader::stamped;
 use crate::origin::Asked;
-use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
+use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, user_loads, users};
 use crate::tables::{Subject, Ticket, Tokens, bytes_of_write};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
@@ -140,7 +140,8 @@ impl Coordinator {
         let leadership = self.leadership()?;
         if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
-            let LoadRequest { source, mirroring, user, .. } = request.load.clone();
+            let LoadRequest { mirroring, user, .. } = &request.load;
+            let source = leadership.peek(|view| user_loads::source(view, &request.load));
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
@@ -339,13 +340,9 @@ impl Service for Coordinator {
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
         let leadership = self.leadership()?;
-        if request.repeat_only {
-            let unknown = || ErrorKind::NotFound.because("no batch has this key");
-            leadership
-                .query(|view, _| view.tables.jobs.batch_with_key(&request.key).map(drop).ok_or_else(unknown))
-                .await?;
-        }
-        let ticket = self.ticket(Subject::Submission, &request.key);
+        let is_new = |view: View, _: &_| Ok(view.tables.jobs.batch_with_key(&request.key).is_none());
+        let is_trial = request.repeat_only && leadership.query(is_new).await?;
+        let ticket = self.ticket(Subject::Submission, &request.key).filter(|_| !is_trial);
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
         let used = admission::ids_used_by(&request.jobs);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
@@ -355,6 +352,11 @@ impl Service for Coordinator {
             Ok(checked) => checked,
             Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
         };
+        if is_trial {
+            leadership.check(Access::Write)?;
+            leadership.query(|view, _| jobs::admit_new_batch(view, &checked)).await?;
+            return Err(ErrorKind::NotFound.because(phantom_api::NO_REPEAT));
+        }
         let is_repeat = leadership.peek(|view| view.tables.jobs.batch_with_key(&checked.key).is_some());
         let bytes = if is_repeat { 0 } else { bytes_of_write(&checked.jobs) };
         let accept = |cluster: &mut Cluster| {
