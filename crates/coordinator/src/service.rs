@@ -21,9 +21,10 @@ use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
+use crate::leader::stamped;
 use crate::origin::Asked;
-use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
-use crate::tables::{Subject, Ticket, Tokens};
+use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, user_loads, users};
+use crate::tables::{Subject, Ticket, Tokens, bytes_of_write};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
 
@@ -139,7 +140,8 @@ impl Coordinator {
         let leadership = self.leadership()?;
         if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
-            let LoadRequest { source, mirroring, user, .. } = request.load.clone();
+            let LoadRequest { mirroring, user, .. } = &request.load;
+            let source = leadership.peek(|view| user_loads::source(view, &request.load));
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
@@ -193,13 +195,23 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
-    async fn change_tokens(
+    async fn give_right(
         &self,
         body: &(impl Serialize + Sync),
-        change: impl FnOnce(&mut Cluster) -> Result<String>,
+        give: impl FnOnce(&mut Cluster) -> Result<String>,
     ) -> Result<String> {
         let ticket = self.ticket(Subject::Administration, body);
-        self.leadership()?.change(|cluster| cluster.answer_once(ticket.as_ref(), change)).await
+        let once = |cluster: &mut Cluster| cluster.answer_once(ticket.as_ref(), give);
+        self.leadership()?.add(bytes_of_write([]), stamped(once)).await
+    }
+
+    async fn take_right(
+        &self,
+        body: &(impl Serialize + Sync),
+        take: impl FnOnce(&mut Cluster) -> Result<()>,
+    ) -> Result<()> {
+        let ticket = self.ticket(Subject::Administration, body);
+        self.leadership()?.change(|cluster| cluster.once(ticket.as_ref(), take)).await
     }
 }
 
@@ -330,13 +342,9 @@ impl Service for Coordinator {
 
     async fn submit(&self, request: Submission) -> Result<Batch> {
         let leadership = self.leadership()?;
-        if request.repeat_only {
-            let unknown = || ErrorKind::NotFound.because("no batch has this key");
-            leadership
-                .query(|view, _| view.tables.jobs.batch_with_key(&request.key).map(drop).ok_or_else(unknown))
-                .await?;
-        }
-        let ticket = self.ticket(Subject::Submission, &request.key);
+        let is_new = |view: View, _: &_| Ok(view.tables.jobs.batch_with_key(&request.key).is_none());
+        let is_trial = request.repeat_only && leadership.query(is_new).await?;
+        let ticket = self.ticket(Subject::Submission, &request.key).filter(|_| !is_trial);
         let snapshot = leadership.peek(|view| jobs::snapshot_for(view, &request));
         let used = admission::ids_used_by(&request.jobs);
         let earlier = leadership.peek(|view| jobs::readable(view, &used, request.user.as_deref()));
@@ -346,11 +354,18 @@ impl Service for Coordinator {
             Ok(checked) => checked,
             Err(refusal) => return self.settle(ticket, Err(refusal.clone())).await.and(Err(refusal)),
         };
+        if is_trial {
+            leadership.check(Access::Write)?;
+            leadership.query(|view, _| jobs::admit_new_batch(view, &checked)).await?;
+            return Err(ErrorKind::NotFound.because(phantom_api::NO_REPEAT));
+        }
+        let is_repeat = leadership.peek(|view| view.tables.jobs.batch_with_key(&checked.key).is_some());
+        let bytes = if is_repeat { 0 } else { bytes_of_write(&checked.jobs) };
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept_once(ticket.as_ref(), checked)?;
             jobs::batch_status(cluster.view(), cluster.scheduler(), id, None)
         };
-        leadership.write(accept).await
+        leadership.add(bytes, accept).await
     }
 
     async fn share_of_batch(&self, id: BatchId, user: Option<&str>) -> Result<Batch> {
@@ -402,7 +417,8 @@ impl Service for Coordinator {
             // The thread keeps the turn, because it goes on even if the client hangs up.
             let check = move || (rerun.verdict(algorithms), rerun, turn);
             let (verdict, rerun, _turn) = self.workers.blocking(check).await;
-            leadership.change(|cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict)).await?;
+            let accept = |cluster: &mut Cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict);
+            leadership.add(bytes_of_write([&rerun.line]), stamped(accept)).await?;
         }
         self.job(id).await
     }
@@ -509,7 +525,7 @@ impl Service for Coordinator {
             })?;
             Ok(users::quota(cluster.view(), change.user.as_deref()))
         };
-        self.leadership()?.change(set).await
+        self.leadership()?.add(bytes_of_write([]), stamped(set)).await
     }
 
     async fn check_lead(&self) -> Result<Moment> {
@@ -534,7 +550,7 @@ impl Service for Coordinator {
     }
 
     async fn put_token(&self, token: Token, salt: String) -> Result<String> {
-        self.change_tokens(&(), |cluster| {
+        self.give_right(&(), |cluster| {
             cluster.put_token(token);
             Ok(salt)
         })
@@ -542,7 +558,7 @@ impl Service for Coordinator {
     }
 
     async fn revoke_token(&self, user: &str) -> Result<()> {
-        self.change_tokens(&(), |cluster| cluster.revoke_token(user).map(|()| String::new())).await.map(drop)
+        self.take_right(&(), |cluster| cluster.revoke_token(user)).await
     }
 
     async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>> {
@@ -554,12 +570,10 @@ impl Service for Coordinator {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
             cluster.grant(grant.clone()).map(|()| String::new())
         };
-        self.change_tokens(&grant, give).await.map(drop)
+        self.give_right(&grant, give).await.map(drop)
     }
 
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {
-        self.change_tokens(&revocation, |cluster| cluster.revoke(&revocation, caller).map(|()| String::new()))
-            .await
-            .map(drop)
+        self.take_right(&revocation, |cluster| cluster.revoke(&revocation, caller)).await
     }
 }

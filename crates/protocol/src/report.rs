@@ -23,6 +23,8 @@ pub enum Hello {
     Node(NodeHello),
     /// From a standby coordinator. It sends nothing else but [`Report::Callers`], as its heartbeats.
     Standby(Process),
+    /// From a coordinator that has taken over this cluster's embedded catalogue, to the one that led it last. It says no more.
+    Successor(ClusterId),
 }
 
 /// Who a node is, and what it has.
@@ -46,6 +48,8 @@ pub struct NodeHello {
     pub stamp: Option<RunId>,
     /// The highest stamp whose write it has [kept](crate::Order::Keep). No client need have been told of that.
     pub kept: Option<RunId>,
+    /// See [`Vitals::tail_room`].
+    pub tail_room: Option<u64>,
     /// For how long its process has run.
     pub clock: Duration,
     /// Its latest [lease](crate::Order::Lease), unless it has had none since it started.
@@ -54,6 +58,8 @@ pub struct NodeHello {
     pub has_leader: bool,
     /// The furthest that came with a stamp.
     pub milestones: Milestones,
+    /// Its highest stamp when it was first told that it had been drained, unless it has joined under another name since.
+    pub drained_at: Option<RunId>,
     /// How its last process crashed. A kill or a loss of power is no crash.
     pub crash: Option<String>,
     /// Whether its disk hangs. It then lists nothing, and asks only for that to be known.
@@ -79,6 +85,24 @@ pub struct Milestones {
     pub revocation: Option<RunId>,
     /// The highest id of a job or a batch.
     pub last_id: u64,
+    /// The latest count of the nodes.
+    pub roll: Roll,
+}
+
+/// How many nodes could vote, as of some change of those nodes or of the voters. A later one is greater.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Roll(pub u64);
+
+impl Roll {
+    /// The one after this, with so many nodes.
+    pub fn next(self, nodes: u32) -> Self {
+        Self(((self.0 >> 32) + 1) << 32 | u64::from(nodes))
+    }
+
+    /// How many it counts.
+    pub fn nodes(self) -> u32 {
+        self.0 as u32
+    }
 }
 
 impl Milestones {
@@ -126,6 +150,8 @@ pub enum Report {
     Measured(Resource, u64, Option<Speed>),
     /// Its disk has not taken its base, or has dropped writes since. It comes before the [answer](Self::Kept) for that stretch.
     LacksBase,
+    /// The [room](Vitals::tail_room) that its tail has left. It too comes before the answer for a stretch.
+    TailRoom(u64),
     /// Its tail has rotted, or lacks something for which its disk now has room.
     WantsBase,
     /// Asks where some of a vertex table is.
