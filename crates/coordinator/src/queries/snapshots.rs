@@ -234,7 +234,11 @@ pub fn ended_load(view: View, request: &LoadRequest, ticket: &Ticket) -> Option<
     let outcome = view.outcome_of(Some(ticket)).or_else(|| view.check_is_new(Some(ticket)).err().map(Err))?;
     Some(match view.tables.snapshots.listed().find(|snapshot| snapshot.key == request.key) {
         Some(snapshot) => Ok(graph(view, snapshot, request.user.as_deref())),
-        None => made_by(view, request, outcome),
+        None => match made_by(view, request, outcome).map(|graph| repeat_status(view, graph)) {
+            Ok(api::Load::Done { graph }) => Ok(graph),
+            Ok(api::Load::Loading { .. }) => return None,
+            Err(error) => Err(error),
+        },
     })
 }
 

@@ -3,6 +3,7 @@
 use api::ErrorKind::Conflict;
 
 use super::*;
+use crate::queries::snapshots;
 
 impl Rig {
     /// Asks for a load as the service does. Returns the snapshot, if it is there already.
@@ -51,15 +52,26 @@ fn the_same_load_succeeds_without_work_under_any_leader_and_another_is_refused()
 #[test]
 fn a_repeat_is_done_only_once_the_snapshot_is_on_two_machines_again() {
     let mut rig = Rig::new(2, None);
-    let graph = rig.ask_for_load(&of_g("second")).unwrap().unwrap();
-    let status = |rig: &Rig| crate::queries::snapshots::repeat_status(rig.cluster.view(), graph.clone());
-    assert!(matches!(status(&rig), api::Load::Done { .. }));
+    let ticket = super::commands::ticket("", 0, crate::tables::Subject::Load);
+    let request = Request { ticket: Some(ticket.clone()), ..of_g("second") };
+    let graph = rig.ask_for_load(&request).unwrap().unwrap();
+    // A command's first try, and the two places where a later one is answered.
+    let are_done = |rig: &Rig| {
+        let view = rig.cluster.view();
+        let is_done = |load| matches!(load, api::Load::Done { .. });
+        [
+            is_done(snapshots::repeat_status(view, graph.clone())),
+            is_done(snapshots::load_status(view, &request).unwrap().unwrap()),
+            snapshots::ended_load(view, &request.load, &ticket).transpose().unwrap().is_some(),
+        ]
+    };
+    assert_eq!(are_done(&rig), [true; 3]);
     rig.kill(1);
     rig.wait(10);
-    assert!(matches!(status(&rig), api::Load::Loading { waiting: Some(_), .. }));
+    assert_eq!(are_done(&rig), [false; 3]);
     rig.start(1);
     rig.wait(1);
-    assert!(matches!(status(&rig), api::Load::Done { .. }));
+    assert_eq!(are_done(&rig), [true; 3]);
 }
 
 #[test]
