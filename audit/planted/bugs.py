@@ -22,7 +22,7 @@ class Bug:
 MARK_PASSES = Edit(
     "crates/node",
     "$run.exchange(&$graph.peers, Channel::Work)",
-    "$run.exchange(&$graph.peers, Channel::Records)",
+    "$run.exchange(&$graph.peers, Channel::Properties)",
 )
 
 # In every eighth superstep of a pass, each bundle of work messages is sent twice.
@@ -76,12 +76,12 @@ ACKNOWLEDGE_EARLY = [
         """let mut $puts = Vec::new();
         for (node, holder) in $HOLDERS.iter_mut() {
             let is_output = holder.all.iter().all(|id| id.object.kind == crate::Kind::Output);
-            let put = $last_put((node, holder));
             if is_output && *node != self.replicas.address {
+                let put = self.put(node.clone(), std::mem::take(&mut holder.unsent), holder.all.clone());
                 let delay = tokio::time::sleep(std::time::Duration::from_millis(200));
                 tokio::spawn(async { delay.await; put.await });
             } else {
-                $puts.push(put);
+                $puts.push($last_put((node, holder)));
             }
         }""",
     ),
