@@ -21,6 +21,7 @@ mod client;
 mod copies;
 mod cramped;
 mod embedded;
+mod faltering;
 mod faults;
 mod forgetting;
 mod garbage;
@@ -52,6 +53,7 @@ pub use away::away_storm;
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;
+pub use faltering::faltering_rack;
 pub use forgetting::{
     members_of_the_store_diverge, replaced_coordinator_answers, store_forgets_while_disks_are_full,
     store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,

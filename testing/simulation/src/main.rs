@@ -5,8 +5,8 @@ use std::process::ExitCode;
 use clap::Parser;
 use phantom_simulation::{
     Tally, analysis_storm, away_storm, community_storm, cramped_storm, crash_during_load, dependent_storm,
-    grouped_storm, money_storm, night_storm, operator_storm, rack_lost_for_good, rack_storm, restart_storm,
-    restless_storm, sick_storm, sparse_storm, storm, structure_storm, window_storm,
+    faltering_rack, grouped_storm, money_storm, night_storm, operator_storm, rack_lost_for_good, rack_storm,
+    restart_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm, window_storm,
 };
 use rayon::prelude::*;
 
@@ -67,6 +67,9 @@ struct Args {
     /// Loses one rack for good.
     #[arg(long)]
     rack_lost: bool,
+    /// Has one of two racks keep failing through one batch, and be sound for the next.
+    #[arg(long)]
+    faltering: bool,
     /// Restarts something every few seconds until a long batch has ended.
     #[arg(long)]
     restarts: bool,
@@ -98,6 +101,7 @@ fn main() -> ExitCode {
         nights,
         racks,
         rack_lost,
+        faltering,
         restarts,
         operator,
         away,
@@ -114,6 +118,7 @@ fn main() -> ExitCode {
         _ if sick => sick_storm,
         _ if racks => |seed| rack_storm(seed, true),
         _ if rack_lost => |seed| rack_lost_for_good(seed, true),
+        _ if faltering => faltering_rack,
         _ if restarts => restart_storm,
         _ if operator => operator_storm,
         _ if away => away_storm,

@@ -8,11 +8,11 @@ use phantom_storage::Object;
 use tracing::info;
 
 use super::Cluster;
-use super::slow::Need;
 use super::uses::{foreign_outputs, used_outputs};
 use crate::effort::Demand;
 use crate::ids::{LoadKey, NodeId, PassId};
 use crate::like;
+use crate::membership::Need;
 use crate::placement::ByShard;
 use crate::queries::users;
 use crate::runs::{Group, Launch, LayoutProgress, LoadProgress, PassProgress, Progress, Work};
@@ -52,7 +52,7 @@ impl Cluster {
             Decision::AskToSave(id) => self.ask_for_checkpoint(id),
             Decision::Suspend(run) => self.suspend(run),
             Decision::EnlargeGroups(snapshot, nodes) => self.scheduler.require_larger_groups(snapshot, nodes),
-            Decision::RecallSlowNodes(jobs) => self.recall_slow_nodes(jobs.into_iter().map(Need::Job)),
+            Decision::RecallNodes(jobs) => self.recall_nodes(jobs.into_iter().map(Need::Job)),
             Decision::Refit(refit) => self.refit(refit),
             Decision::DropCheckpoint(id) => self.replace_checkpoint(id, None),
             Decision::DividePass(id, lanes) => self.divide_pass(id, lanes),

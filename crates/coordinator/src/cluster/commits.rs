@@ -35,10 +35,13 @@ impl Cluster {
             }
             _ => None,
         };
-        let mut is_ring_stale = false;
+        let mut is_ring_stale = match &event {
+            Event::Failed(fault) | Event::Hindered(fault, _) if !is_stalled => self.note_refusal(node, fault),
+            _ => false,
+        };
         if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
-                is_ring_stale = self.judge_link(&work, node, fault);
+                is_ring_stale |= self.judge_link(&work, node, fault);
             }
             match (work, milestone) {
                 (Work::Export(key), milestone) => self.on_export_milestone(run, &key, node, milestone),

@@ -30,15 +30,26 @@ impl Cluster {
         }
     }
 
+    /// A group with the nodes that only store, which fetch their own copies.
+    fn with_storing_nodes(&self, group: &Arc<Group>) -> Arc<Group> {
+        let storing = self.members.storing_ring().nodes().iter().copied();
+        let storing = Vec::from_iter(storing.filter(|&node| self.members.only_stores(node)));
+        match storing.is_empty() {
+            true => group.clone(),
+            false => Arc::new(Group::new(&[group.nodes(), &storing].concat(), &self.members)),
+        }
+    }
+
     /// Starts such an attempt, if a load has stored everything and the `group` has all of that. Returns whether so.
     pub(super) fn start_completion(&mut self, key: &LoadKey, group: &Arc<Group>) -> bool {
         let Some(stored) = &self.loads[key].stored else { return false };
+        let group = &self.with_storing_nodes(group);
         let nodes =
             BTreeSet::from_iter(group.nodes().iter().filter(|&&node| !self.members.roster().is_hung(node)));
         let among_nodes =
             |holders: &Vec<NodeId>| Vec::from_iter(holders.iter().copied().filter(|it| nodes.contains(it)));
         let holders = stored.possible_holders.iter().map(among_nodes).collect();
-        let replicas = placement::replicas(&holders, self.members.ring(), self.members.copies());
+        let replicas = placement::replicas(&holders, self.members.storing_ring(), self.members.copies());
         let is_at_hand = stored.replicas.iter().all(|holders| !among_nodes(holders).is_empty())
             && replicas.iter().flatten().all(|node| nodes.contains(node));
         let record = self.loads[key].snapshot(stored.id, &stored.summary, self.cx.now());

@@ -72,8 +72,8 @@ impl Cluster {
                 self.recover_from(fault, node, &group);
             }
             (&Work::Pass(id), Fault::OutOfMemory(reason)) => self.narrow_pass(run, id, reason),
-            (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_slow_nodes(&group) => {
-                self.retry_with_slow_nodes(run);
+            (_, Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.lacks_recallable_nodes(attempt) => {
+                self.retry_with_recalled_nodes(run);
             }
             (Work::Load(key), Fault::OutOfMemory(_) | Fault::NoRoom(_)) if self.may_outgrow(&group) => {
                 warn!(%run, %fault, "a load does not fit without a machine that may be back, and is tried again");
@@ -211,8 +211,8 @@ impl Cluster {
             if !attempt.group.spans_ring() {
                 return self.enlarge_groups(run, pass.record.snapshot);
             }
-            if self.lacks_slow_nodes(&attempt.group) {
-                return self.retry_with_slow_nodes(run);
+            if self.lacks_recallable_nodes(attempt) {
+                return self.retry_with_recalled_nodes(run);
             }
             let is_narrower =
                 |(_, it): (_, &PassProgress)| it.demands.values().any(|demand| demand.width < it.width);

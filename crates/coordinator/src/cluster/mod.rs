@@ -47,6 +47,7 @@ mod moves;
 mod nodes;
 mod pieces;
 mod precautions;
+mod refusals;
 mod repeated_loads;
 mod restless;
 mod sides;
@@ -72,7 +73,7 @@ use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
 use crate::history::{History, Setting};
-use crate::membership::{Coordinators, Membership};
+use crate::membership::{Coordinators, Membership, Need};
 use crate::permits::Permits;
 use crate::replication::Replication;
 use crate::runs::Runs;
@@ -124,7 +125,7 @@ pub struct Cluster {
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
-    needing_slow_nodes: BTreeSet<slow::Need>,
+    needing_slow_nodes: BTreeSet<Need>,
 }
 
 impl Cluster {

@@ -147,6 +147,10 @@ impl Cluster {
         let Some(session) = self.members.roster().session_of(node) else { return };
         self.cx.hang_up(session);
         self.forget_leaving(node);
+        let only_stored = self.members.only_stores(node);
+        if only_stored {
+            self.note_failure_to_store(node);
+        }
         let repeats = self.runs.count_failure(node);
         let was_bypassed = self.members.bypassed().contains(&node);
         let bypassed = if was_bypassed { self.settle_hedge() } else { BTreeSet::new() };
@@ -155,7 +159,7 @@ impl Cluster {
             self.go_on_without(&[node]);
         }
         let was_withholding = self.members.withholds(node);
-        self.members.note_failure(node, was_engaged || was_bypassed, repeats);
+        self.members.note_failure(node, (was_engaged && !only_stored) || was_bypassed, repeats);
         self.members.pause(SETTLING);
         self.replication.remove_node(node, was_withholding);
         self.review_history();
@@ -166,7 +170,7 @@ impl Cluster {
 
     pub(super) fn update_ring(&mut self) {
         self.cx.wake_scheduler();
-        let change = self.members.update_ring();
+        let change = self.members.update_ring(|node| self.runs.refusals_by(node));
         if let RingChange::LostEngagedNodes(nodes) = &change {
             self.go_on_without(nodes);
         }
@@ -267,8 +271,11 @@ impl Cluster {
         self.review_held_commits();
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
+        let is_refusal = self.note_refusal(node, &fault);
         if let Fault::Disk(address, reason) = fault {
             self.on_disk_fault(&address, &reason);
+        } else if is_refusal {
+            self.update_ring();
         }
     }
 

@@ -1,28 +1,21 @@
-//! Working without slow nodes, and with them when the work does not fit otherwise.
+//! Working without slow nodes, and with them or quarantined ones when the work does not fit otherwise.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_api::JobId;
 use phantom_protocol::RunId;
 use tracing::warn;
 
 use super::{Cluster, REVIEW};
-use crate::ids::{LoadKey, NodeId};
-use crate::membership::Stake;
-use crate::runs::{Group, Work};
+use crate::ids::NodeId;
+use crate::membership::{Need, Stake};
+use crate::runs::{Attempt, Work};
 use crate::scheduler::{Measurements, Shape};
 
 /// A batch whose jobs times its snapshot's edges come to this many is worth measuring every machine for.
 const HEAVY_BATCH: u64 = 1_000_000_000;
 /// Work that a change of the ring has stopped runs again within this time.
 const RESTART: Duration = Duration::from_secs(10);
-
-/// Work that does not fit without the slow nodes.
-#[derive(PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Need {
-    Job(JobId),
-    Load(LoadKey),
-}
 
 impl Cluster {
     /// An idle link or disk raises no suspicion, and it is cheapest to find a slow one before work depends on it.
@@ -32,34 +25,54 @@ impl Cluster {
         }
     }
 
-    /// Takes the shunned nodes back into the ring, until this work has ended.
-    pub(super) fn recall_slow_nodes(&mut self, work: impl IntoIterator<Item = Need>) {
-        warn!("some work does not fit without the slow nodes, so they are used for it");
-        self.needing_slow_nodes.extend(work);
+    /// Takes the shunned nodes back into the ring, until this work has ended. If there are none, it recalls the quarantined.
+    pub(super) fn recall_nodes(&mut self, work: impl IntoIterator<Item = Need>) {
+        warn!("some work does not fit without the nodes that sit out, so they are used for it");
+        for need in work {
+            if !self.members.shuns_nodes() {
+                for node in self.members.recallable_for(&need) {
+                    self.members.recall(node, self.open_work());
+                }
+            }
+            self.needing_slow_nodes.insert(need);
+        }
         self.members.set_needs_slow_nodes(true);
         self.update_ring();
     }
 
-    /// Whether a group that was given the whole ring would be larger with the slow nodes, recalled or not.
-    pub(super) fn lacks_slow_nodes(&self, group: &Group) -> bool {
-        let is_left_out = |&node| self.members.roster().is_slow(node) && !group.overlaps(&[node]);
-        let has_grown = group.ring_size() < self.members.ring().nodes().len();
-        let was_recalled_since = has_grown && self.members.ring().nodes().iter().any(is_left_out);
-        group.spans_ring() && (self.members.shuns_nodes() || was_recalled_since)
+    fn open_work(&self) -> BTreeSet<Need> {
+        let jobs = self.tables.jobs.open().map(|job| Need::Job(job.id));
+        jobs.chain(self.loads.iter().map(|load| Need::Load(load.key.clone()))).collect()
     }
 
-    /// Stops an attempt that has run out of memory without the slow nodes.
-    pub(super) fn retry_with_slow_nodes(&mut self, run: RunId) {
-        let work: Vec<_> = match &self.runs.get(run).expect("it has just reported").work {
+    /// Whether an attempt that was given the whole ring would have more nodes with those that sit out, recalled or not.
+    pub(super) fn lacks_recallable_nodes(&self, Attempt { work, group, .. }: &Attempt) -> bool {
+        let members = &self.members;
+        let is_left_out = |&node| members.may_have_been_recalled(node) && !group.overlaps(&[node]);
+        let has_grown = group.ring_size() < members.ring().nodes().len();
+        let was_recalled_since = has_grown && members.ring().nodes().iter().any(is_left_out);
+        let waits_first = matches!(work, Work::Load(_)) && members.expects_nodes();
+        let may_recall =
+            !waits_first && self.needs(work).iter().any(|it| !members.recallable_for(it).is_empty());
+        group.spans_ring() && (members.shuns_nodes() || was_recalled_since || may_recall)
+    }
+
+    /// Stops an attempt that has run out of memory without the nodes that sit out.
+    pub(super) fn retry_with_recalled_nodes(&mut self, run: RunId) {
+        let work = self.needs(&self.runs.get(run).expect("it has just reported").work);
+        self.runs.stop(run, self.members.roster(), &mut self.cx);
+        self.recall_nodes(work);
+    }
+
+    fn needs(&self, work: &Work) -> Vec<Need> {
+        match work {
             Work::Sum(_) | Work::Export(_) => Vec::new(),
             Work::Load(key) => vec![Need::Load(key.clone())],
             Work::Layout(snapshot) => {
                 self.view().open_jobs_on(*snapshot).into_iter().map(Need::Job).collect()
             }
             Work::Pass(id) => self.passes[*id].jobs().map(Need::Job).collect(),
-        };
-        self.runs.stop(run, self.members.roster(), &mut self.cx);
-        self.recall_slow_nodes(work);
+        }
     }
 
     /// Lets slow nodes be shunned again once the work that needed them has ended, and decides which are worth it.

@@ -50,7 +50,11 @@ impl Cluster {
         let Self { replication, members, loads, .. } = self;
         let nodes = BTreeSet::from_iter(nodes);
         let objects = loads[key].splits.iter().map(|split| split.object());
-        let placed = BTreeMap::from_iter(objects.map(|it| (it, replication.split_replicas(it, members))));
+        let mut placed = BTreeMap::from_iter(objects.map(|it| (it, replication.split_replicas(it, members))));
+        // Repair sees to the copies of the nodes that only store.
+        for replicas in placed.values_mut() {
+            replicas.retain(|node| nodes.contains(node) || !members.only_stores(*node));
+        }
         let replicas = |split: &StoredSplit| placed[&split.object()].clone();
         let sources = |split: &StoredSplit| {
             let mut holders = replication.split_holders(split);

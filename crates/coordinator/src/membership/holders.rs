@@ -1,7 +1,7 @@
 //! Whose copies count, and how far apart they must be.
 //!
-//! The ring says only where new copies go. A node that sits out, because it is slow or its disk is full, still
-//! holds what it has. So there are two standards. What is stored now must be as far apart as the ring allows, since a rack
+//! The storing ring says only where new copies go. A node that sits out, because it is slow or its disk is full, still
+//! holds what it has. So there are two standards. What is stored now must be as far apart as that ring allows, since a rack
 //! that cannot store must not hold up a commit. What is less far apart than the nodes that are up is *short* all the same.
 
 use super::Membership;
@@ -24,13 +24,13 @@ pub enum Spread {
 /// What [`Membership::update_ring`] last found of the nodes that are up.
 #[derive(Default, PartialEq)]
 pub(super) struct Holders {
-    /// The nodes outside the ring that others can read from, and that the operator has not asked to leave. In order.
+    /// The nodes outside the storing ring that others can read from, and that the operator has not asked to leave. In order.
     sitting_out: Vec<NodeId>,
     /// The nodes whose copies do not count, though they are up.
     unreliable: Vec<NodeId>,
-    /// The nodes outside the ring whose disks have failed, and may not deliver what they list. In order.
+    /// The nodes outside the storing ring whose disks have failed, and may not deliver what they list. In order.
     failing: Vec<NodeId>,
-    /// Of the ring.
+    /// Of the storing ring.
     attainable: Spread,
     /// Of the ring and all other nodes that have a session and are not leaving, even if they are cut off or their disks hang.
     wanted: Spread,
@@ -95,7 +95,7 @@ impl Membership {
 
     /// Whether a part of the ring can keep copies as far apart as all of it can.
     pub fn stores_as_safely(&self, part: &Ring) -> bool {
-        self.spread(part.nodes()) >= self.holders.attainable
+        self.spread(part.nodes()) >= self.spread(self.ring.nodes())
     }
 
     /// Whether two racks are up, even if one of them takes no new copies.
@@ -103,7 +103,7 @@ impl Membership {
         self.holders.wanted == Spread::TwoRacks
     }
 
-    /// Whether a node is outside the ring, but its copies are as good as any.
+    /// Whether a node takes no new copies, but its copies are as good as any.
     pub fn holds_while_sitting_out(&self, node: NodeId) -> bool {
         self.holders.sitting_out.binary_search(&node).is_ok()
             && self.counts_copies_at(node)
@@ -130,15 +130,16 @@ impl Membership {
     /// Follows a new ring, and says whether anything has changed.
     pub(super) fn update_holders(&mut self) -> bool {
         let sits_out = |&(id, node): &(NodeId, &Node)| {
-            node.address().is_some() && !node.record.draining && !self.ring.contains(id)
+            node.address().is_some() && !node.record.draining && !self.storing_ring.contains(id)
         };
         let sitting_out = Vec::from_iter(self.roster.iter().filter(sits_out).map(|(id, _)| id));
         let unreliable = self.roster.up().filter(|&node| !self.counts_copies_at(node)).collect();
         let is_failing = |&(id, node): &(NodeId, &Node)| {
-            node.session.as_ref().is_some_and(|session| session.has_failing_disk) && !self.ring.contains(id)
+            node.session.as_ref().is_some_and(|session| session.has_failing_disk)
+                && !self.storing_ring.contains(id)
         };
         let failing = self.roster.iter().filter(is_failing).map(|(id, _)| id).collect();
-        let attainable = self.spread(self.ring.nodes());
+        let attainable = self.spread(self.storing_ring.nodes());
         let stays = |&node: &NodeId| self.ring.contains(node) || !self.roster.is_draining(node);
         let staying = Vec::from_iter(self.roster.up().filter(stays));
         let wanted = self.spread(&staying);

@@ -4,7 +4,8 @@
 //! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains,
 //! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
 //! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
-//! [`holders`] says whose copies count, and [`former`] remembers the nodes that have left.
+//! [`holders`] says whose copies count, and [`former`] remembers the nodes that have left. [`quarantine`] says when a
+//! quarantined node is used all the same.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
@@ -20,6 +21,7 @@ mod holders;
 mod hung;
 mod node;
 mod outages;
+mod quarantine;
 mod readiness;
 mod ring;
 mod room;
@@ -42,6 +44,7 @@ use self::health::Health;
 use self::holders::Holders;
 use self::node::INTERRUPTIONS;
 pub use self::outages::DISK_REST;
+pub use self::quarantine::Need;
 pub use self::ring::RingChange;
 pub use self::roster::Roster;
 pub use self::slow::Stake;
@@ -75,6 +78,7 @@ pub struct Membership {
     /// For how long a node must have been slow before it is shunned.
     patience_with_slow_nodes: Duration,
     ring: Ring,
+    storing_ring: Ring,
     ring_changed_at: Duration,
     holders: Holders,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
@@ -217,6 +221,7 @@ impl Membership {
             needs_slow_nodes: false,
             patience_with_slow_nodes: Duration::ZERO,
             ring: Ring::default(),
+            storing_ring: Ring::default(),
             ring_changed_at: now,
             holders: Holders::default(),
             bypassed: BTreeSet::new(),
@@ -332,7 +337,11 @@ impl Membership {
 
     /// Forgives nodes their failures, because they have stayed up for long enough to commit something.
     pub fn note_commit(&mut self, nodes: &[NodeId]) {
-        nodes.iter().for_each(|&node| self.roster.node_mut(node).interruptions = 0);
+        for &id in nodes {
+            let node = self.roster.node_mut(id);
+            node.interruptions = 0;
+            node.recalled_for.clear();
+        }
     }
 
     /// Quarantines a node if its connections have interrupted one piece of work too many `times`, and says whether so.

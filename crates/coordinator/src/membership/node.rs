@@ -1,6 +1,6 @@
 //! What the leader knows of one node.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
 use phantom_api::{NodeStatus, Process, ProcessState};
@@ -9,6 +9,7 @@ use phantom_protocol::{DiskState, Fault, NodeHello};
 use phantom_storage::FreeSpace;
 use phantom_transport::Address;
 
+use super::Need;
 use super::health::Finding;
 use super::hung::DISK_HANGS;
 use crate::ids::SessionId;
@@ -37,6 +38,10 @@ pub(super) struct Node {
     pub failed_at: Option<Duration>,
     /// How often its failure has interrupted work since it last helped to commit anything.
     pub interruptions: u32,
+    /// The work that was open when its quarantine was last cut short, unless it has helped to commit anything since.
+    pub recalled_for: BTreeSet<Need>,
+    /// When it last failed to take a copy.
+    pub refused_copy_at: Option<Duration>,
     /// When it has lately joined again without having been restarted.
     reconnected_at: VecDeque<Duration>,
     /// As of its last heartbeat.
@@ -79,7 +84,7 @@ pub(super) struct Session {
     /// Whether its disk has had a fault other than a lack of room, since it was last taken back.
     pub has_failing_disk: bool,
     pub quarantines: u32,
-    quarantined_until: Duration,
+    pub quarantined_until: Duration,
     /// What to tell the operator of its quarantine, while that keeps it out of the ring.
     pub quarantined_for: Option<String>,
 }
@@ -95,6 +100,8 @@ impl Node {
             failures: 0,
             failed_at: None,
             interruptions: 0,
+            recalled_for: BTreeSet::new(),
+            refused_copy_at: None,
             reconnected_at: VecDeque::new(),
             memory: Usage::default(),
             disk: DiskState::Answering,
@@ -200,6 +207,10 @@ impl Node {
     /// Faults during a quarantine do not lengthen it, because one full disk is reported by many.
     pub fn quarantine(&mut self, reason: Option<String>, now: Duration) {
         if let Some(session) = self.session.as_mut().filter(|session| now >= session.quarantined_until) {
+            // A node that has been sound for as long as the longest quarantine starts afresh.
+            if now >= session.quarantined_until + quarantine(u32::MAX) {
+                session.quarantines = 0;
+            }
             session.quarantined_until = now + quarantine(session.quarantines);
             session.quarantined_for = reason;
             session.quarantines += 1;

@@ -71,7 +71,8 @@ impl Membership {
     /// while too few machines are sound, and those that may return would make up the number.
     pub fn excuses(&self, fault: &Fault, is_load: bool) -> bool {
         let Fault::Disk(address, _) = fault else { return false };
-        if !is_load && !fault.is_full_disk() {
+        let is_dispensable = self.roster.at(address).is_some_and(|node| self.only_stores(node));
+        if is_dispensable || (!is_load && !fault.is_full_disk()) {
             return true;
         }
         let is_sound = |node: &Node| self.is_sound_beside(node, address);
@@ -105,6 +106,7 @@ impl Membership {
 
     /// Quarantines a node, so that what it would have stored goes elsewhere.
     pub fn note_disk_fault(&mut self, node: NodeId, reason: &str) {
+        self.note_refused_copy(node);
         let node = self.roster.node_mut(node);
         node.quarantine(Some(format!("it cannot store data: {reason}")), self.now);
         if let Some(session) = &mut node.session {

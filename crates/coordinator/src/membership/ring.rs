@@ -6,6 +6,7 @@ use std::time::Duration;
 use phantom_protocol::memory::Shares;
 
 use super::Membership;
+use super::node::Node;
 use crate::ids::NodeId;
 use crate::placement::Ring;
 
@@ -20,8 +21,8 @@ pub enum RingChange {
 }
 
 impl Membership {
-    /// Works out anew which nodes take work and new copies.
-    pub fn update_ring(&mut self) -> RingChange {
+    /// Works out anew which nodes take work and new copies, given each node's [`refusals`](super::quarantine).
+    pub fn update_ring(&mut self, refusals: impl Fn(NodeId) -> u32) -> RingChange {
         self.mark_cut_off();
         let (ring, shunned) = self.choose_ring();
         for (_, node) in self.roster.iter_mut().filter(|(_, node)| !node.is_quarantined(self.now)) {
@@ -32,13 +33,20 @@ impl Membership {
         }
         let has_shunning_changed = self.mark_shunned(&shunned);
         let earlier = std::mem::replace(&mut self.ring, ring);
+        let storing_ring = self.choose_storing_ring(refusals);
+        let earlier_storing = std::mem::replace(&mut self.storing_ring, storing_ring);
         let have_others_changed = self.update_holders() || has_shunning_changed;
-        if earlier == self.ring {
+        if earlier == self.ring && earlier_storing == self.storing_ring {
             return if have_others_changed { RingChange::Harmless } else { RingChange::None };
         }
-        self.ring_changed_at = self.now;
-        let is_missed = |&node: &NodeId| !self.ring.contains(node) && self.is_engaged(node);
-        let missed: Vec<_> = earlier.nodes().iter().copied().filter(is_missed).collect();
+        if earlier != self.ring {
+            self.ring_changed_at = self.now;
+        }
+        let is_missed = |&node: &NodeId| {
+            let its_ring = if earlier.contains(node) { &self.ring } else { &self.storing_ring };
+            !its_ring.contains(node) && self.is_engaged(node)
+        };
+        let missed: Vec<_> = earlier_storing.nodes().iter().copied().filter(is_missed).collect();
         if missed.is_empty() { RingChange::Harmless } else { RingChange::LostEngagedNodes(missed) }
     }
 
@@ -54,11 +62,16 @@ impl Membership {
         if larger.nodes().is_empty() { self.ring.clone() } else { larger }
     }
 
+    /// The nodes that others can work with, and whose copies count.
+    pub(super) fn reachable(&self) -> impl Iterator<Item = (NodeId, &Node)> + Clone {
+        self.roster.iter().filter(|&(id, node)| {
+            node.address().is_some() && !self.bypassed.contains(&id) && self.counts_copies_at(id)
+        })
+    }
+
     /// Also returns the nodes that are shunned.
     fn choose_ring(&self) -> (Ring, BTreeSet<NodeId>) {
-        let reachable =
-            self.roster.iter().filter(|(id, node)| node.address().is_some() && !self.bypassed.contains(id));
-        let reachable = reachable.filter(|&(id, _)| self.counts_copies_at(id));
+        let reachable = self.reachable();
         let able = reachable.clone().filter(|(_, node)| !node.record.draining);
         let sound = able.clone().filter(|(_, node)| !node.is_quarantined(self.now));
         let sound: Vec<_> = sound.map(|(id, _)| id).collect();

@@ -306,7 +306,7 @@ impl Replication {
         let room = self.room.get_or_insert_with(|| members.roster().disk_room());
         let sharding = self.snapshots.get_mut(&snapshot).expect("the snapshot is listed");
         let replicas =
-            placement::replicas_within(&holders, members.ring(), copies, sharding.shard_bytes, room);
+            placement::replicas_within(&holders, members.storing_ring(), copies, sharding.shard_bytes, room);
         sharding.replicas.insert(Arc::new(replicas)).clone()
     }
 

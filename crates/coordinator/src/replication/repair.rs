@@ -238,7 +238,10 @@ fn find_remedies(
                     && members.spread(replicas.iter().chain([node])) > members.spread(replicas)
             };
             let others = present[shard].iter().filter(|&node| !replicas.contains(node) && is_idle(*node));
-            let spares = others.filter(|&node| roster.is_draining(*node) || !widens_spread(node));
+            // A quarantined node may fail again at any moment, and what was dropped for it would be copied each time.
+            let is_lasting = !replicas.iter().any(|&node| members.only_stores(node));
+            let spares =
+                others.filter(|&node| roster.is_draining(*node) || (is_lasting && !widens_spread(node)));
             remedies.extend(spares.map(|&node| remedy(node, Action::Drop, roster.addresses(replicas))));
         }
         for node in lacking.into_iter().filter(|&node| is_idle(node)) {

@@ -58,7 +58,7 @@ impl Replication {
         if let Some(known) = &self.shared[&object].replicas {
             return known.clone();
         }
-        let ring = members.ring();
+        let ring = members.storing_ring();
         let copies = members.copies().min(ring.machines());
         let holders = |object| self.holders(object).expect("it is held").concat();
         let own = holders(object);

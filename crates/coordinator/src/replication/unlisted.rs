@@ -147,7 +147,7 @@ fn mend(
     }
     // A damaged copy is made whole where it is. New copies are spread over the ring by their shards' numbers.
     let holders: Vec<_> = copies.iter().map(|&(node, _)| node).collect();
-    let ring = members.ring().ordinary_nodes();
+    let ring = members.storing_ring().ordinary_nodes();
     let in_turn = ring.iter().cycle().skip(shard as usize % ring.len().max(1)).take(ring.len());
     let mut candidates = holders.iter().filter(|&node| ring.contains(node)).chain(in_turn);
     let helps = |node: NodeId| {

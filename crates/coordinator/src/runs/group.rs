@@ -26,12 +26,14 @@ pub struct Group {
 }
 
 impl Group {
-    /// The group in which `assignment[shard]` computes on each shard. All of those nodes must be in the ring. Ranks
+    /// The group in which `assignment[shard]` computes on each shard. All of those nodes must be in the storing ring. Ranks
     /// follow the ring, so that those of one machine are adjacent.
     pub fn new(assignment: &[NodeId], members: &Membership) -> Self {
         let assigned: BTreeSet<_> = assignment.iter().collect();
         let ring = members.ring().nodes();
-        let nodes: Vec<_> = ring.iter().copied().filter(|node| assigned.contains(node)).collect();
+        let storing = members.storing_ring().nodes().iter().filter(|&&node| members.only_stores(node));
+        let nodes: Vec<_> =
+            ring.iter().chain(storing).copied().filter(|node| assigned.contains(node)).collect();
         let rank_of: BTreeMap<_, _> = nodes.iter().copied().zip(0u32..).collect();
         let ranks: Arc<[u32]> = assignment.iter().map(|node| rank_of[node]).collect();
         let mut shards = vec![Vec::new(); nodes.len()];
@@ -39,7 +41,7 @@ impl Group {
             shards[rank as usize].push(shard);
         }
         Self {
-            spans_ring: nodes.len() == ring.len().min(assignment.len()),
+            spans_ring: nodes.len() >= ring.len().min(assignment.len()),
             addresses: members.roster().addresses(&nodes).into(),
             nodes,
             rank_of,

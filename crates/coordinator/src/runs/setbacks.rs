@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::{Runs, Work};
+use super::{Attempt, Runs, Work};
 use crate::ids::NodeId;
 
 /// What has interrupted one piece of work since it last made progress.
@@ -17,6 +17,8 @@ pub(super) struct Setbacks {
     false_alarms: BTreeSet<(NodeId, NodeId)>,
     /// How often each node has failed under it.
     failures: BTreeMap<NodeId, u32>,
+    /// How often each node that only stores has failed to take a copy.
+    refusals: BTreeMap<NodeId, u32>,
 }
 
 impl Runs {
@@ -30,6 +32,21 @@ impl Runs {
             (node, its_own.map(|(_, count)| count).sum())
         };
         std::cmp::max_by_key(involvement(reporter), involvement(peer), |&(_, count)| count)
+    }
+
+    /// Counts a node's failure to take a copy against the work that stores there and `is_set_back`. Says whether there is any.
+    pub fn count_refusal(&mut self, node: NodeId, is_set_back: impl Fn(&Attempt) -> bool) -> bool {
+        let attempts = self.attempts().filter(|it| is_set_back(it) && it.nodes().contains(&node));
+        let set_back = BTreeSet::from_iter(attempts.map(|attempt| attempt.work.clone()));
+        for work in &set_back {
+            *self.setbacks.entry(work.clone()).or_default().refusals.entry(node).or_default() += 1;
+        }
+        !set_back.is_empty()
+    }
+
+    /// The most times that a node has refused any one piece of work.
+    pub fn refusals_by(&self, node: NodeId) -> u32 {
+        self.setbacks.values().filter_map(|it| it.refusals.get(&node)).copied().max().unwrap_or(0)
     }
 
     /// Notes that a probe has got through.

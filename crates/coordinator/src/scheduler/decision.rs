@@ -44,8 +44,8 @@ pub enum Decision {
     VacateLayout(LayoutId),
     /// A job has not fitted in a group of so many nodes, so this snapshot's groups must be larger.
     EnlargeGroups(RunId, usize),
-    /// These jobs do not fit on the ring, so the nodes that were left out for being slow must join it again.
-    RecallSlowNodes(Vec<JobId>),
+    /// These jobs do not fit on the ring, so the nodes that were left out for being slow or for their faults must join it again.
+    RecallNodes(Vec<JobId>),
     /// A job does not fit on the nodes of its snapshot's layout, and may on others of the ring.
     Refit(Refit),
     /// Starts a new pass, whose jobs have been taken from the queue.

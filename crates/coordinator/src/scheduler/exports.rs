@@ -68,8 +68,9 @@ pub fn next_step(view: View, export: &Export) -> Step {
     match try_to_start(view, export) {
         // One that was suspended would have ended without its client.
         step @ Step::Wait(_, Some(_)) if export.was_suspended => step,
+        // Its client may only be away too. It repeats a request that gets this kind of error, which begins the export again.
         Step::Wait(reason, _) if view.cx.now() > export.asked_at + ABANDONED => {
-            Step::Fail(ErrorKind::Refused.because(format!("the export was given up, because {reason}")))
+            Step::Fail(ErrorKind::Unavailable.because(format!("the export was given up, because {reason}")))
         }
         step => step,
     }

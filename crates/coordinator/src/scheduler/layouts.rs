@@ -61,9 +61,9 @@ pub fn nearly_whole<'a>(view: View<'a>, snapshot: RunId, measured: &Measurements
     let ring = view.members.ring().nodes();
     let layout = over_ring(view, snapshot).filter(|layout| is_outgrown(view, layout))?;
     let missing = Vec::from_iter(ring.iter().filter(|&&node| !layout.group.overlaps(&[node])));
-    // A slow node comes back only for work that has run out of memory without it.
+    // A node is recalled only for work that has run out of memory without it.
     let will_do = missing.len() * MISSING_ONE_IN <= ring.len()
-        && !missing.iter().any(|&&node| view.members.roster().is_slow(node))
+        && !missing.iter().any(|&&node| view.members.may_have_been_recalled(node))
         && !view.runs.builds_of(snapshot).any(|attempt| attempt.group.spans_ring())
         && measured.seconds_to_form(Shape::of(view, snapshot, ring)) > SECONDS_WORTH_SAVING;
     will_do.then_some(layout)
@@ -174,8 +174,9 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict 
         if !spans_ring {
             return Decision::EnlargeGroups(snapshot, nodes.len()).into();
         }
-        if view.members.shuns_nodes() {
-            return Decision::RecallSlowNodes(view.open_jobs_on(snapshot)).into();
+        let jobs = view.open_jobs_on(snapshot);
+        if jobs.iter().any(|&job| view.members.nodes_in_reserve(job) > 0) {
+            return Decision::RecallNodes(jobs).into();
         }
         let shortfall = memory::shortfall(memory, nodes, roster);
         let reason = format!("snapshot {} does not fit: {shortfall}", stored.graph.name);

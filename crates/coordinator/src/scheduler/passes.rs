@@ -9,7 +9,7 @@ use super::measurements::Measurements;
 use super::portions::{NARROWING, Share};
 use super::queue::{Queue, Queued, came_together};
 use super::waits::{
-    enlarge, free_memory, may_fit_with_slow_nodes, shortfall, try_other_nodes, wait_for_a_place,
+    enlarge, free_memory, may_fit_with_reserve, shortfall, try_other_nodes, wait_for_a_place,
     wait_for_memory, wait_for_nodes, wait_for_running_passes,
 };
 use super::{layouts, leeway, slots};
@@ -129,8 +129,8 @@ fn admit(view: View, first: &Queued, layout: &Layout, alone: Grant) -> Result<Gr
         return Err(enlarge(layout).into());
     }
     wait_for_running_passes(view, layout, [first.id].into_iter(), fits)?;
-    if !fits && may_fit_with_slow_nodes(view, layout, alone) {
-        return Err(Decision::RecallSlowNodes(vec![first.id]).into());
+    if !fits && may_fit_with_reserve(view, layout, first.id, alone) {
+        return Err(Decision::RecallNodes(vec![first.id]).into());
     }
     if !fits {
         try_other_nodes(view, layout, first.id, alone)?;

@@ -5,7 +5,7 @@ use super::lanes::Room;
 use super::narrowing::{self, Narrower};
 use super::portions::Share;
 use super::waits::{
-    enlarge, free_memory, may_fit_with_slow_nodes, try_other_nodes, wait_for_a_place, wait_for_memory,
+    enlarge, free_memory, may_fit_with_reserve, try_other_nodes, wait_for_a_place, wait_for_memory,
     wait_for_nodes, wait_for_running_passes,
 };
 use super::{layouts, leeway};
@@ -61,12 +61,13 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
     if !fits && record.checkpoint.is_some() && !layout.group.spans_ring() {
         return Ok(enlarge(layout));
     }
-    if !fits && record.checkpoint.is_some() && may_fit_with_slow_nodes(view, layout, grant) {
-        return Ok(Decision::RecallSlowNodes(pass.jobs().collect()));
+    let first = || pass.jobs().next().expect("a pass has a job");
+    if !fits && record.checkpoint.is_some() && may_fit_with_reserve(view, layout, first(), grant) {
+        return Ok(Decision::RecallNodes(pass.jobs().collect()));
     }
     wait_for_running_passes(view, layout, pass.jobs(), fits)?;
     if !fits && record.checkpoint.is_some() && narrower.is_none() {
-        try_other_nodes(view, layout, pass.jobs().next().expect("a pass has a job"), grant)?;
+        try_other_nodes(view, layout, first(), grant)?;
     }
 
     let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());

@@ -92,12 +92,12 @@ pub fn shortfall(view: View, layout: &Layout, grant: Grant) -> String {
     memory::shortfall(layout.memory() + grant.bytes, layout.group.nodes(), view.members.roster())
 }
 
-/// Whether a pass that is too large for the ring comes near enough to fitting for the shunned nodes to be worth a try.
+/// Whether a pass that is too large for the ring comes near enough to fitting for the nodes in reserve to be worth a try.
 /// A job that is far too large must not bring them back for everyone.
-pub fn may_fit_with_slow_nodes(view: View, layout: &Layout, grant: Grant) -> bool {
+pub fn may_fit_with_reserve(view: View, layout: &Layout, job: JobId, grant: Grant) -> bool {
     let roster = view.members.roster();
     let nodes = layout.group.nodes();
-    let share = nodes.len() as f64 / (nodes.len() + roster.shunned().count()) as f64;
+    let share = nodes.len() as f64 / (nodes.len() + view.members.nodes_in_reserve(job)) as f64;
     share < 1.0
         && (layout.memory() + grant.bytes) as f64 * share <= memory::budget(nodes, roster) as f64 * LEEWAY
 }

@@ -8,7 +8,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use phantom_api::{JobId, Result};
+use phantom_api::{ErrorKind, JobId, Result};
 use phantom_protocol::{ExportFile, ExportPlan, Fault};
 use phantom_storage::Object;
 
@@ -197,7 +197,10 @@ impl Exports {
     pub fn end(&mut self, key: &ExportKey, outcome: Result<()>, now: Duration) {
         self.open.remove(key);
         self.failures.remove(key);
-        self.ended.insert(key.clone(), (now, outcome));
+        // A client that is told to ask again must not find the same answer.
+        if !outcome.as_ref().is_err_and(|error| error.kind == ErrorKind::Unavailable) {
+            self.ended.insert(key.clone(), (now, outcome));
+        }
     }
 
     pub fn forget_old_outcomes(&mut self, now: Duration) {

@@ -1,7 +1,7 @@
-//! Whole racks fail, and spot machines. A seed that fails here replays with `--replay` and `--restarts` or, if a rack
-//! boots late, `--racks` or `--rack-lost`.
+//! Whole racks fail, and spot machines. A seed that fails here replays with `--replay` and `--restarts`, `--faltering`
+//! or, if a rack boots late, `--racks` or `--rack-lost`.
 
-use phantom_simulation::{Tally, rack_lost_for_good, rack_storm, restart_storm};
+use phantom_simulation::{Tally, faltering_rack, rack_lost_for_good, rack_storm, restart_storm};
 use rayon::prelude::*;
 
 #[test]
@@ -43,4 +43,11 @@ fn a_batch_ends_although_restarts_never_stop() {
     for algorithm in ["pagerank", "betweenness"] {
         assert!(tally.get(&format!("resumed from a checkpoint: {algorithm}")) > 0, "{tally}");
     }
+}
+
+#[test]
+fn work_ends_while_one_of_two_racks_keeps_failing_and_is_in_both_once_that_is_sound() {
+    let run = |seed| faltering_rack(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    let tally = (0..12).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    assert!(tally.get("batches stored in a quarantined rack") > 0, "{tally}");
 }

@@ -148,3 +148,21 @@ fn an_export_ends_with_a_right_that_it_needs() {
     assert!(!goes_on(false, |rig| rig.act(|cluster| cluster.revoke_token("ann")).unwrap()));
     assert!(!goes_on(false, |rig| rig.act(|cluster| cluster.put_token(token("second")))));
 }
+
+#[test]
+fn an_export_that_was_given_up_while_its_client_and_holders_were_away_begins_again() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    let key = export_one_file(&mut rig);
+    (0..2).for_each(|node| rig.kill(node));
+    rig.wait(70);
+    let error = rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err();
+    assert!(error.kind.is_passing(), "{error}");
+    rig.act(|cluster| cluster.end_export(&key, Err(error)));
+    (0..2).for_each(|node| rig.start(node));
+    rig.wait(1);
+    assert!(rig.cluster.follow_export(&key).is_none());
+    export_one_file(&mut rig);
+    assert!(rig.cluster.runs.attempt_at(&Work::Export(key)).is_some());
+}

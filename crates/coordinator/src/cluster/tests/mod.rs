@@ -49,6 +49,7 @@ mod pieces;
 mod precautions;
 mod pretended;
 mod proofs;
+mod quarantine;
 mod quotas;
 mod racks;
 mod real_nights;
@@ -197,6 +198,8 @@ struct Rig {
     silent: Range<usize>,
     /// The nodes whose disks hang.
     hung: Vec<usize>,
+    /// The nodes that say that their disks have no room.
+    full: Vec<usize>,
     /// The nodes that have been called ready.
     ready: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
@@ -256,6 +259,7 @@ impl Rig {
             spots: 0..0,
             silent: 0..0,
             hung: Vec::new(),
+            full: Vec::new(),
             ready: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),

@@ -5,8 +5,8 @@ use phantom_protocol::DiskState;
 
 use super::*;
 
-const READ_ONLY: &str = "the disk failed: Read-only file system (os error 30)";
-const FULL: &str = "the disk is full";
+pub(super) const READ_ONLY: &str = "the disk failed: Read-only file system (os error 30)";
+pub(super) const FULL: &str = "the disk is full";
 
 impl Rig {
     /// These disks stall together, and then hang.
@@ -19,7 +19,7 @@ impl Rig {
     }
 
     /// For so many seconds, whatever would store on one node meets this fault. Returns how many attempts did.
-    fn refuse_writes(&mut self, node: usize, reason: &str, seconds: u32) -> usize {
+    pub(super) fn refuse_writes(&mut self, node: usize, reason: &str, seconds: u32) -> usize {
         let mut attempts = 0;
         for _ in 0..seconds {
             let stores_there =

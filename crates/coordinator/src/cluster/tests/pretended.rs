@@ -124,7 +124,9 @@ impl Rig {
 
     pub(super) fn vitals(&self, node: usize) -> Vitals {
         let disk = if self.hung.contains(&node) { DiskState::Hung } else { DiskState::Answering };
-        Vitals { cores: self.cores_of(node), disk, clock: self.now, ..Vitals::default() }
+        let free_space =
+            self.full.contains(&node).then_some(phantom_storage::FreeSpace { device: 0, bytes: 0 });
+        Vitals { cores: self.cores_of(node), disk, free_space, clock: self.now, ..Vitals::default() }
     }
 
     pub(super) fn cores_of(&self, node: usize) -> usize {

@@ -5,6 +5,7 @@ use super::*;
 impl Rig {
     /// A node's disk refuses to store the answer of a new job, which then ends without it.
     fn fill_disk(&mut self, node: usize) {
+        self.full.push(node);
         self.submit_to("g", vec![lone(0, "a")], 1);
         self.fail(node, Fault::Disk(address(node), "the disk is full".into()));
         self.wait(3);
@@ -12,7 +13,7 @@ impl Rig {
         self.wait(3);
     }
 
-    fn left_out(&self) -> Vec<String> {
+    pub(super) fn left_out(&self) -> Vec<String> {
         let nodes = self.cluster.status().nodes.into_iter();
         nodes.filter(|node| node.left_out.is_some()).map(|node| node.process.id).collect()
     }

@@ -91,9 +91,12 @@ fn a_slow_node_works_when_too_few_machines_would_be_left() {
     assert_eq!(rig.members_of_pass(), [0, 1]);
 }
 
-#[test]
-fn a_snapshot_that_fits_only_with_the_slow_node_uses_it_at_once_and_only_for_as_long_as_it_must() {
-    let job = || vec![json!({"name": "components", "algorithm": "cc"})];
+pub(super) fn job() -> Vec<Value> {
+    vec![json!({"name": "components", "algorithm": "cc"})]
+}
+
+/// Four nodes, with so little memory that [`job`] needs them all.
+pub(super) fn just_enough_memory() -> Rig {
     let loaded_within = |limit: u64| {
         let mut rig = Rig::new(4, Some(limit));
         rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
@@ -109,7 +112,12 @@ fn a_snapshot_that_fits_only_with_the_slow_node_uses_it_at_once_and_only_for_as_
         !rig.running().is_empty()
     };
     let mut limits = std::iter::successors(Some(512 << 20), |limit| Some(limit + limit / 10));
-    let mut rig = loaded_within(limits.find(is_enough).unwrap());
+    loaded_within(limits.find(is_enough).unwrap())
+}
+
+#[test]
+fn a_snapshot_that_fits_only_with_the_slow_node_uses_it_at_once_and_only_for_as_long_as_it_must() {
+    let mut rig = just_enough_memory();
     rig.slow_down(1);
     assert!(rig.cluster.members.shuns_nodes());
 
