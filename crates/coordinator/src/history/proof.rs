@@ -13,7 +13,7 @@ use crate::tables::Root;
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
 /// A running node that has no leader calls again within this time, once its last call has failed or timed out.
-const TIME_TO_CALL: Duration = Duration::from_secs(1);
+pub const TIME_TO_CALL: Duration = Duration::from_secs(1);
 /// How many of the nodes that are awaited a message names.
 const MOST_NAMED: usize = 8;
 
@@ -92,6 +92,7 @@ impl History {
             return self.note_loss(Evidence::Stamp, stamp, hello, root);
         }
         self.touch.note_call(hello, now);
+        self.count_caller(hello, root);
         let longest_age = self.lease() - LEASE_MARGIN + (now - self.took_over_at);
         let testimony = match hello.leased_at {
             _ if hello.cluster.is_none() => Testimony::Blank,
@@ -99,6 +100,7 @@ impl History {
             None => Testimony::Restarted,
             // A lease proves something only if taking over has deposed the last leader, which may live on with its own store.
             Some(_) if self.is_recovering || (!self.is_shared && self.loss().is_some()) => Testimony::Current,
+            Some(_) if self.predecessor().is_some() => Testimony::Current,
             Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
             Some(_) => Testimony::Current,
         };
@@ -134,6 +136,10 @@ impl History {
     }
 
     pub(super) fn is_proven(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
+        self.is_vouched_for(testimonies) && self.census.awaited() == 0
+    }
+
+    fn is_vouched_for(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
         let sets = self.quorum.sets();
         if sets.is_empty() {
             return self.own_machines() > 0;
@@ -141,12 +147,18 @@ impl History {
         sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
     }
 
-    /// Whether it is too soon to found a cluster on one machine. A catalogue that has been lost altogether looks like a new one,
-    /// and a node of its machine may have been lost with it.
+    /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and the nodes of its
+    /// machine or its rack may have been lost with it.
     pub(super) fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
-        root.milestones().first_use.is_none()
-            && self.own_machines() < self.setting.copies
-            && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL
+        self.is_founding
+            || (root.milestones().first_use.is_none()
+                && self.own_machines() < self.setting.copies
+                && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL)
+    }
+
+    /// Whether that is so however many machines have joined, as of the last review.
+    pub fn is_founding(&self) -> bool {
+        self.is_founding
     }
 
     /// Whether a machine that has restarted may have an old disk while the store has one too.
@@ -172,6 +184,11 @@ impl History {
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }
+            Standing::Unproven(testimonies) if self.is_vouched_for(testimonies) => Some(format!(
+                "too few machines have called this leader to show that no token was revoked after the backup: start {} more of \
+                 the nodes that the cluster had last; if they are gone for good, see `phantom catalogue accept-loss --help`",
+                self.census.awaited()
+            )),
             Standing::Unproven(testimonies) => Some(format!(
                 "too few machines have called this leader to show that the catalogue has not gone back{}: {}",
                 self.describe_step(),
