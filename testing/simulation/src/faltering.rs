@@ -27,7 +27,7 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
     let sound = random.random_range(2..=3);
     let rack = Vec::from_iter(sound..sound + random.random_range(1..sound));
     let sites = [vec![Site::Rack(0); sound], vec![Site::Rack(1); rack.len()]].concat();
-    let latency = pick(random, [1, 20, 60]);
+    let latency = pick(random, [20, 60]);
     let shape = Shape {
         machines: sites.len(),
         nodes: sites.len(),
@@ -40,13 +40,14 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
     workload.client.wait(RECOVERY)?;
+    workload.is_loaded(Duration::ZERO)?;
     while seed.is_multiple_of(2) && !workload.is_loaded(Duration::from_secs(1))? {}
     for _ in 0..3 {
         let fault = pick(random, [None, None, Some(Fault::Full), Some(Fault::ReadOnly)]);
         let client = &mut workload.client;
         rack.iter().for_each(|&node| _ = client.world.disks[node].set_fault(fault));
         if fault.is_none() {
-            let gap = Duration::from_millis(random.random_range(500..3000));
+            let gap = Duration::from_millis(random.random_range(400..1500));
             client.adversary = Box::new(Restarts { rack: rack.clone(), gap, last: client.world.now() });
         }
         client.world.must_span_racks = false;

@@ -1,0 +1,19 @@
+# A sound rack got no copy while it was quarantined
+
+**State:** mended. **Found by** an independent check of clients' records against the promises.
+
+**How it showed.** The only machine of the second rack restarted three times under a job, or the rack's disks were full for a moment. For 15 s to 16 minutes afterwards
+jobs were `done` in the first rack alone, and its loss destroyed them.
+
+**Cause.** One ring said both who computes and who stores, and a commit needed only the ring's spread. A quarantine ends by the clock, however brief its cause.
+
+**Fix.** Copies go to a storing ring, which has the quarantined nodes of other racks if the ring has one rack. Taking them back to compute would have let a node that keeps restarting end every run.
+A failure to take a copy rests the node for 2 s, doubling for each setback of the same work, and never counts against that work. A load reaches such nodes by its completion.
+
+**Test.** The first three in `crates/coordinator/src/cluster/tests/quarantine.rs`, and the simulation's `--faltering`.
+The full disk of `sitting_out.rs` refused one write and took all later ones, so it now rightly got its copy. It now also says that it has no room.
+
+**Cost.** While a whole rack has broken disks or links, commits try it first and then store again. A load copies to a quarantined rack at its end, and the jobs that had begun on it start again.
+A commit can still be in one rack during a rest. That is a few seconds, or about as long as some work has been set back by that rack without committing.
+
+**Attempt to break it.** None yet by anyone else.
