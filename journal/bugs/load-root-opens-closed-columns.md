@@ -1,12 +1,19 @@
 # A user can load a closed column from a load root
 
-**State:** open. **Found by** the check of the promises (P57, P70).
+**State:** mended for files that the operator has loaded or is loading, and open for others. **Found by** the check of the promises (P57, P70).
 
-**How it shows.** The operator's input lies in a `--load-root`. A user to whom a column is closed loads the same files, and reads it from her own snapshot.
+**How it showed.** The operator's input lay in a `--load-root`. A user to whom a column was closed loaded the same files, and read it from her own snapshot.
 
-**Cause.** A root gives its files to every user, and a grant covers only snapshots.
+**Cause.** A root gives its files to every user, and a grant covered only snapshots.
 
-**Why no check can close it.** Before the operator's load begins, nothing tells its files from those that were put there for users, so a user who loads first cannot be refused.
-Nor can one who loads a copy of them in the same root. Only keeping the input out of the roots closes it.
+**Fix.** Her survey is given the paths in the roots from which the operator has loaded a column that is closed to her. It refuses whatever overlaps them, with links and globs resolved, before it opens
+a file, and again for each file of the plan.
 
-**Test.** `tests/sandboxed/test_load_root_opens_closed_columns.py` is expected to fail.
+**What no check can close.** Before the operator's load begins, nothing tells its files from those that were put there for users, and nothing ever tells a copy of them. Nor does anything say
+that a file is closed to a user who has no grant at all. A link counts for where it leads now. Only keeping the input out of the roots closes it.
+
+**Test.** `the_files_of_a_closed_column_cannot_be_loaded_by_any_path` in `tests/api/grants.rs`. In `tests/sandboxed/test_load_root_opens_closed_columns.py` she loads first, and it is expected to fail.
+
+**Cost.** She cannot load the open columns of those files either. The message for a survey has another field.
+
+**Attempt to break it.** None yet.

@@ -10,6 +10,6 @@
 
 **Test.** `a_rerun_gives_a_result_its_columns_again_if_they_went_with_a_superseded_snapshot` in `crates/coordinator/src/cluster/tests/reloads.rs`, and `testing/simulation/tests/simulation/away.rs`.
 
-**Cost.** None. `rerun --batch` still takes only the jobs that lack a result.
+**Cost.** None.
 
 **Attempt to break it.** None yet.

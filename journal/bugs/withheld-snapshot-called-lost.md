@@ -14,7 +14,7 @@ The listing says that the copies may be down or held back, and asks for a new lo
 **Test.** `a_job_whose_snapshot_is_withheld_is_told_which_node_to_look_at_and_runs_once_it_is_back` in the coordinator,
 and `a_listing_does_not_give_a_snapshot_up_for_good_while_its_copies_may_return` in `tests/cluster/disks.rs`.
 
-**Cost.** Only words change. `lost` is still true in the API meanwhile, as it is while both holders are down, and jobs still fail after 90 s and must be rerun.
+**Cost.** Only words change. `lost` is still true in the API meanwhile, as it is while both holders are down, but `may_return` is true with it. Jobs still fail after 90 s and must be rerun.
 Otherwise one unreadable pack would keep every snapshot that is really lost from being loaded again under its name. The node that is named may be holding back something else.
 
 **Attempt to break it.** By reading only, and it found no fault. Nothing in the clients, the tests or the documents depends on the listing's old words. Only a node that has a session is named.

@@ -104,7 +104,7 @@ impl Contents {
                     // A download locks its draft for as long as it runs.
                     contents.drafts.extend((!place.store().is_locked(&place.reach(&name))).then_some(name));
                 }
-                Kind::Folder if turn::is_turn(&name) => contents.has_turns = true,
+                Kind::Folder if turn::is_turn(&name) => contents.has_turns |= !turn::has_ended(place, &name)?,
                 _ if name == SUCCESS_FILE => marker = Some(entry),
                 _ if name.starts_with(owners::MARK_PREFIX) => {}
                 _ => others.push(entry),

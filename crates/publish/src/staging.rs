@@ -192,7 +192,8 @@ impl Folder {
             }
             let table = self.admit(&turn.place, contents)?;
             self.with_notes(Notes::refuse_overtaken)?;
-            if table.is_in_place(contents) && !turn.may_lose_files() {
+            // Whoever was overtaken removes the marker before any file, so a marked table needs no new names unasked.
+            if table.is_in_place(contents) && !(self.publisher.replace && turn.may_lose_files()) {
                 // A lake's table may have adopted the files under these names.
                 return Ok(Some(Change { kept: contents.names().into_iter().collect(), ..change }));
             }

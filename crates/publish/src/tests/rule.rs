@@ -257,6 +257,18 @@ fn the_export_of_a_job_that_was_run_again_deletes_no_file_unasked() {
 }
 
 #[test]
+fn a_turn_that_was_left_behind_makes_a_repeated_export_delete_no_file() {
+    on_both(|path| {
+        let export = Command::new(Shape::Exported, 1);
+        export.run(path, true).unwrap();
+        let before = files(path);
+        crate::Turn::open(&Place::at(path), phantom_store::Mode::Private).unwrap().leave_open();
+        export.run(path, true).unwrap();
+        assert_eq!(files(path), before);
+    });
+}
+
+#[test]
 fn a_download_that_is_too_large_to_copy_ends_with_its_turn() {
     let path = "s3://memory/late-upload/near";
     let earlier = Command::new(Shape::Downloaded, 1).label();

@@ -261,7 +261,7 @@ impl Turn {
         others.retain(|entry| {
             entry.kind == Kind::Folder && is_turn(&entry.name) && !entry.name.ends_with(&self.id)
         });
-        if others.is_empty() {
+        if self.place.for_each(&others, |other| has_ended(&self.place, &other.name))?.iter().all(|&it| it) {
             return Ok(());
         }
         self.check()?;
@@ -400,6 +400,11 @@ impl Drop for Turn {
 
 pub(super) fn is_turn(name: &str) -> bool {
     name.strip_prefix(TURN_PREFIX).is_some_and(is_hash)
+}
+
+/// Whether the turn called `name` is gone, though it is listed. Some servers of S3 go on listing a prefix that holds nothing.
+pub(super) fn has_ended(place: &Place, name: &str) -> io::Result<bool> {
+    Ok(place.store().moves() == Moves::ByCopy && place.child(name)?.entries()?.is_empty())
 }
 
 /// Removes the turn called `name`, beginning with its marker. Its publisher may still be moving files in.
