@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{Milestones, NodeHello, Order, RunId};
+use phantom_protocol::{ClusterId, Milestones, NodeHello, Order, RunId};
 use tracing::warn;
 
 use super::Cluster;
@@ -26,6 +26,14 @@ pub enum Access {
     Status,
     Read,
     Write,
+}
+
+/// The refusal of new work that the nodes could not give back.
+pub fn no_room_in_tails() -> Error {
+    ErrorKind::Unavailable.because(
+        "the nodes' disks are too full to keep a copy of the catalogue, so no new work is confirmed; remove old jobs or \
+         snapshots with `phantom rm`, or have the operator free a disk or add a machine",
+    )
 }
 
 impl Cluster {
@@ -48,6 +56,18 @@ impl Cluster {
         doubt.map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
     }
 
+    /// Sets how many bytes of new work the keepers can take.
+    pub fn note_room_in_tails(&mut self, room: u64) {
+        if std::mem::replace(&mut self.room_in_tails, room) > 0 && room == 0 {
+            warn!("no node has room for a copy of the catalogue, so no work is taken or ends until one has");
+        }
+    }
+
+    /// Fails unless the keepers can take so many `bytes`.
+    pub fn check_room_in_tails(&self, bytes: u64) -> Result<()> {
+        if bytes <= self.room_in_tails { Ok(()) } else { Err(no_room_in_tails()) }
+    }
+
     /// See [`History::check_not_lost`].
     pub fn check_not_lost(&self) -> Result<()> {
         let lists_nothing =
@@ -66,6 +86,7 @@ impl Cluster {
         if hello.cluster != Some(self.tables.root.cluster()) && hello.is_unbound() {
             hello.cluster = None;
             hello.stamp = None;
+            hello.drained_at = None;
             hello.milestones = Milestones::default();
         }
     }
@@ -90,6 +111,13 @@ impl Cluster {
     /// See [`History::review_touch`].
     pub fn review_touch(&mut self) {
         self.history.review_touch(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// See [`History::note_successor`].
+    pub(super) fn note_successor(&mut self, cluster: ClusterId) {
+        if cluster == self.tables.root.cluster() {
+            self.history.note_successor(&mut self.tables.root, &mut self.cx);
+        }
     }
 
     /// Notes that a node has been seen not to run.
@@ -146,6 +174,9 @@ impl Cluster {
         let up = roster.up().filter_map(|node| attendee(roster, node));
         let are_back = self.members.is_assembled();
         let has_room = !self.tables.room.is_exhausted;
+        let may_vote = |&node: &NodeId| !roster.process(node).spot && !roster.is_draining(node);
+        let nodes = roster.up().chain(roster.down()).filter(may_vote).count();
+        self.history.take_census(nodes as u32, self.tables.tokens.iter().next().is_some());
         self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
         let is_ambiguous = self.tables.root.latest_stamp().is_some_and(|it| roster.would_seem_drained(it));
         if is_ambiguous && self.history.is_sound() {
@@ -164,9 +195,11 @@ impl Cluster {
         }
     }
 
+    /// Every write that ends something draws a stamp, whoever decided it. So does any other, once much has been written without one.
+    ///
     /// Keepers are sent writes only with a stamp, and until then the leader's tail must hold on to them. That
     /// also holds the records that are deleted, which may be of any size.
-    pub(super) fn stamp_if_much_is_unstamped(&mut self) {
+    pub(super) fn stamp_if_due(&mut self) {
         let bytes = |change: &Change| match change {
             Change::Put(name, value) => name.len() + value.len(),
             Change::Delete(_) => MOST_UNSTAMPED_BYTES,
@@ -174,8 +207,10 @@ impl Cluster {
         let (stamp, unstamped) = &mut self.unstamped;
         *unstamped += self.cx.changes().iter().map(bytes).sum::<usize>();
         let is_stamped = *stamp != self.history.visible();
-        let is_due = !is_stamped && *unstamped >= MOST_UNSTAMPED_BYTES;
-        if is_due && self.history.doubt().is_none() && self.members.too_few_machines().is_none() {
+        let is_much = *unstamped >= MOST_UNSTAMPED_BYTES
+            && self.history.doubt().is_none()
+            && self.members.too_few_machines().is_none();
+        if !is_stamped && (is_much || (self.cx.writes_an_end() && self.history.is_sound())) {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
         if self.unstamped.0 != self.history.visible() {
