@@ -8,7 +8,7 @@
 
 **Fix.** It offers the leader every job that has ended, and lists those that changed.
 
-**Test.** `a_rerun_of_a_batch_leaves_it_to_the_leader_which_results_are_whole` in `src/commands/jobs.rs`.
+**Test.** `a_rerun_of_a_batch_gives_its_results_the_columns_that_they_have_lost` in `tests/cluster/disks.rs`.
 
 **Cost.** Two more requests for each job that is done.
 

@@ -113,6 +113,38 @@ fn with_nowhere_else_to_go_a_bad_disk_fails_the_load_and_says_why() -> Result<()
 }
 
 #[test]
+fn a_rerun_of_a_batch_gives_its_results_the_columns_that_they_have_lost() -> Result<()> {
+    const NAME: &str = "Zx81qPw";
+    let fixture = Fixture::start("--nodes 2 --threads 1")?;
+    let edges = fixture.write("edges.csv", "src,dst\n1,2\n")?;
+    let vertices = fixture.write("vertices.csv", format!("id,name\n1,{NAME}\n2,b\n"))?;
+    let load = || fixture.command("load g").path("--edges", &edges).path("--vertices", &vertices).succeed();
+    load()?;
+    fixture.submit("g", &[job()])?.arg("--wait").succeed()?;
+    let nodes = fixture.cluster.status()?.nodes;
+    fixture.cluster.down()?;
+    for node in &nodes {
+        for pack in packs(&data(node))? {
+            if String::from_utf8_lossy(&fs::read(&pack)?).contains(NAME) {
+                fs::remove_file(pack)?;
+            }
+        }
+    }
+    fixture.cluster.up()?;
+    eventually(|| {
+        let graphs: Json = fixture.command("graphs").json()?;
+        (graphs[0]["lost"] == true).then_some(()).context("the snapshot is not lost")
+    })?;
+    load()?;
+    for count in [1, 0] {
+        ensure!(fixture.command("rerun --batch 1").json::<Vec<Json>>()?.len() == count);
+        fixture.await_job("ranks", |job| job.state == "done")?;
+    }
+    ensure!(fixture.command("result 1 --ids 1 --with name").succeed()?.stdout.contains(NAME));
+    Ok(())
+}
+
+#[test]
 fn a_listing_does_not_give_a_snapshot_up_for_good_while_its_copies_may_return() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     fixture.load("g", &sample(), "")?;
