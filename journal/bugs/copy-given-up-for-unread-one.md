@@ -23,5 +23,5 @@ If their checksums differ, nothing says which is right. So both are kept and nei
 **Attempt to break it.** On real processes each pack of a node was given a sound duplicate, one with a damaged blob, and one with a rotten table. The node started at once, one live copy of each blob
 remained, the result was right, and a drain then took a second and left no pack. Data of 9fc7536 opened in an upgrade. Six hundred new seeds of the simulation left no pack behind. Nothing broke.
 
-**What is left.** A pack does not name its cluster, and two clusters use the same ids. So a sound pack that somebody copies into a node's private folder from another cluster is believed, and can give a wrong answer.
+**What is left.** A pack does not name its cluster. Each term counts its runs from a random number of 31 bits, so a pack that somebody copies into a node's private folder from another cluster is believed only if their ids coincide.
 That is forgery and no fault: no crash, restore or swap of disks moves a pack without the `values` beside it, and a folder whose `values` name another cluster is refused. No promise covers it.

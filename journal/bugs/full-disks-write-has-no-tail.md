@@ -1,18 +1,26 @@
 # With every disk full, a confirmed write had no tail
 
-**State:** mended within a reserve, and open beyond it. **Found by** a review of the known limits, and shown in the simulation.
+**State:** mended for new work; open for removals beyond a reserve. **Found by** a review of the known limits, and shown in the simulation.
 
 **How it showed.** A batch was taken while no node had room. The store forgot it, and the coordinators exited, since no keeper could give it back (P14).
 
-**Cause.** A tail had to grow for every write.
+**Cause.** A tail had to grow for every write, and a write that every keeper had failed was confirmed all the same.
 
-**Fix.** A keeper holds a file of 256 KiB, which it writes over when its tail cannot grow, and makes again once there is room. That is enough for some hundreds of small writes.
+**Fix.** A keeper holds a file of 256 KiB, which it writes over when its tail cannot grow. Nodes say how much their tails can take, leaving half of that file out. A batch, rerun, token, grant or quota
+is taken only if some node has room for it, and confirmed only if a keeper then has it together with a base (`leader/additions.rs`). A bare stamp goes before a large write, so that the keepers measure
+their room afresh. Commits of jobs and loads are held by the same measure. A keeper with little room is sent only the writes that it lacks, so a new leader's removals fit the reserve too.
 
-**What is left.** A larger write still has only its stamp. So have all later ones, and those of a new leader, unless the catalogue is small, because a keeper that starts afresh is first sent the leader's whole tail. The loss is then noticed, and nothing is deleted (P18).
-No reserve covers every write. Confirming none without a tail would be safe, but a cluster whose disks others have filled could then not even cancel a job. Refusing only new batches and loads, and sending a keeper only what it lacks, would narrow the gap.
+The first attempt went by heartbeats alone. It let a large batch in on the stale word of a node that was no keeper, and that write then stood in the way of every later one.
 
-**Test.** `testing/simulation/tests/simulation/forgetting.rs`, `a_batch_that_is_taken_while_every_disk_is_full_is_given_back`, and the unit test of `storage/src/tail/reserve.rs`. `tests/sandboxed/test_full_disks_write_has_no_tail.py` shows what is left, and is expected to fail.
+**What is left.** Removals, cancellations, revocations and failures are confirmed without a tail once the reserve is spent and no room comes free. No reserve covers any number of them, and
+refusing them would leave no way to free the disks. The same holds behind a large write that no keeper took: the ending of a job with a long text, a batch on disks that claim room which they lack, or a new leader's
+inheritance if the log was just compacted or its last write was large. A job's commit goes by the last heartbeat, so it can miss its tail if the disks fill just then and it outgrows the reserve.
+If the store is lost before there is room, the coordinators stop, and nothing is deleted (P18).
 
-**Cost.** 256 KiB on each keeper's disk.
+**Test.** In `testing/simulation/tests/simulation/forgetting.rs`: `full_disks_take_only_the_batches_that_they_can_give_back`, `a_batch_that_no_keeper_has_taken_is_not_confirmed` and
+`a_new_leaders_removal_on_full_disks_is_given_back`. `tests/sandboxed/test_full_disks_write_has_no_tail.py` has real disks, and fails on the build before. `so_are_any_number_of_removals` shows what is left, and is expected to fail.
+
+**Cost.** 256 KiB on each keeper's disk, and a second write for a batch of over 32 KiB. No work is taken or ends while no disk has four times the catalogue's size free for a base that is due.
+Unless two keepers have 64 MiB free, every machine becomes one. The simulation's `keepers_on_bad_disks` required a batch to be confirmed on full disks, which was this bug. It now allows a refusal while no node is well.
 
 **Attempt to break it.** None yet.

@@ -12,6 +12,11 @@
 
 **Cost.** With the embedded store, reads wait once most machines have been off or out of reach for 9 s, as they do after any such pause of the leader while most nodes are down. The list that `give-up` shows waits for no write, so that it can end that wait.
 
-A coordinator that runs on, within reach, while its nodes are restarted on other ports with another `--join`, takes them for stopped. It can be stopped by hand, as the manual asks.
+**Nodes on other ports.** A coordinator that ran on while its nodes were restarted with another `--join` took them for stopped, and went on answering. The catalogue now records its leader's address, and a successor
+calls there. The old leader then draws that stamp, unless half of the voters are still with it, so a mere copy cannot stop the original. The second sandboxed test fails on the build before.
+An old leader that reaches the nodes' machines, but that its successor cannot reach, still sees just what it would if the nodes were stopped.
+
+**A clone.** A copy of the folder with the same machine name and path passed for a restart, so half of the voters could vouch for it by their leases while the original had the other half. Leases now count only at the same address
+(`half_with_a_lease_cannot_vouch_for_a_clone_that_listens_elsewhere` in `cluster/tests/restores.rs`).
 
 **Attempt to break it.** An independent test tried paused, blank, old and moved coordinators, and found nothing.

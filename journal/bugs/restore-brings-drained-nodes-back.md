@@ -6,10 +6,11 @@
 
 **Cause.** A restore took the voters from the store that it replaced, but the nodes' records from the backup.
 
-**Fix.** It takes both from the store, unless that is older than the backup.
+**Fix.** It takes both from the store, unless that is older than the backup. For an empty store, a drained node's folder remembers its name and its stamp at the drain. A catalogue that does not
+know of that lets the node in as draining, so that it can hand over its vote, and retires it again under the old stamp. A later folder of the same name can then still join.
 
-**Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_restore_over_a_store_that_can_be_read_forgets_no_drain`.
+**Test.** `crates/coordinator/src/cluster/tests/lost_catalogue.rs`, `a_restore_over_a_store_that_can_be_read_forgets_no_drain`. For an empty store, `restores.rs` beside it, and `tests/sandboxed/test_restore_brings_drained_nodes_back.py`, which fails on the build before.
 
-**Cost.** None known. If the store cannot be read, a drain is still forgotten, since the node's folder does not record it.
+**Cost.** A node whose disk hangs exits up to a failure timeout later. One that was drained while it was down, and has not called since, was never told. A restore into an empty store still forgets that drain.
 
 **Attempt to break it.** None yet.

@@ -6,6 +6,6 @@
 
 **Cause.** That build did not record whose job it removed. Since [a batch remembers its removed jobs](batch-download-keeps-stale-table.md), one of unknown owner counts as everybody's, or a stale table could pass.
 
-**The fix to try.** None is known, since the owner is not stored anywhere. Fetch such a batch's jobs by name.
+**Why no fix is possible.** The owner is stored nowhere, so the catalogue is the same whether the job was hers or another's. To succeed in the one case is to call her incomplete batch whole in the other. Fetch such a batch's jobs by name.
 
-**Test.** None. It needs a fixture of 2c3c7b0a with such a batch.
+**Test.** `a_job_that_an_earlier_release_removed_counts_only_as_its_owners` in `crates/coordinator/src/cluster/tests/shares.rs`, which is expected to fail.

@@ -116,6 +116,23 @@ pub fn new_leader_removes_on_full_disks(seed: u64) -> Result<Vec<String>> {
     lose_the_host(&mut client)
 }
 
+/// Removes more jobs than a reserve has room for, on disks that stay full. The embedded store's machine is then lost. Returns the
+/// jobs that are there in the end.
+pub fn removals_outgrow_the_reserve(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_embedded_store(seed, 2)?;
+    let ids = 2..1000;
+    let jobs =
+        Vec::from_iter(ids.clone().map(|id| json!({"name": format!("job-{id}"), "algorithm": "none"})));
+    client.submit_unless_full(&serde_json::from_value(
+        json!({"key": "many", "graph": "graph", "jobs": jobs}),
+    )?)?;
+    set_fault(&client, 0..2, Some(Fault::VisiblyFull));
+    for id in ids {
+        client.call(|service| async move { service.remove_job(JobId(id)).await })?.ok();
+    }
+    lose_the_host(&mut client)
+}
+
 /// Has the store forget a batch that only two machines of seven saw. They return when the others have taken another, perhaps with
 /// a second power cut. Returns the jobs that are there once all nodes are up.
 pub fn witnesses_of_an_unanswered_batch_return_late(seed: u64) -> Result<Vec<String>> {

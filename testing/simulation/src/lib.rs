@@ -54,8 +54,9 @@ pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;
 pub use forgetting::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
-    new_leader_removes_on_full_disks, replaced_coordinator_answers, store_forgets_while_disks_are_full,
-    store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,
+    new_leader_removes_on_full_disks, removals_outgrow_the_reserve, replaced_coordinator_answers,
+    store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
+    witnesses_of_an_unanswered_batch_return_late,
 };
 pub use greetings::nodes_return_before_the_store;
 pub use history::{

@@ -28,13 +28,25 @@ impl Cluster {
                 }
                 self.members.call_drained(name, &mut self.cx);
             }
-            (None, Some(Departure::Drained)) => {}
+            (None, Some(Departure::Drained)) => self.check_has_not_returned(name)?,
             (None, None) => {
                 let reason = format!("there is no node {name}; `phantom status` lists them");
                 return Err(ErrorKind::NotFound.because(reason));
             }
         }
         self.update_ring();
+        Ok(())
+    }
+
+    fn check_has_not_returned(&self, name: &str) -> Result<()> {
+        let left_at = self.members.roster().unconfirmed_departure(name);
+        if left_at.is_some_and(|stamp| self.tables.root.was_restored_after(stamp)) {
+            return Err(ErrorKind::Refused.because(format!(
+                "{name} was drained before the catalogue was restored, and may have joined again and been given copies \
+                 in between; start it, and it exits at once if not, or first give up what the backup lacks with \
+                 `--abandon-term` (docs/backup.md)"
+            )));
+        }
         Ok(())
     }
 

@@ -48,6 +48,7 @@ impl Cluster {
                 self.cx.hang_up(session);
             }
             None if self.members.roster().was_drained(&hello) => {
+                self.members.dismiss(&hello.process.id);
                 self.cx.send(session, Order::Retire);
                 self.cx.hang_up(session);
             }

@@ -46,6 +46,11 @@ impl Roster {
         })
     }
 
+    /// The catalogue's latest stamp when this node left, unless this leader has seen for itself that it has not joined since.
+    pub fn unconfirmed_departure(&self, name: &str) -> Option<RunId> {
+        self.former.get(name)?.last_stamp.filter(|_| !self.dismissed.contains(name))
+    }
+
     /// Whether a node that is up would be taken for its drained predecessor, if this were its latest stamp.
     pub fn would_seem_drained(&self, stamp: RunId) -> bool {
         self.iter().any(|(_, node)| node.session.is_some() && node.record.last_stamp == Some(stamp))
@@ -67,11 +72,13 @@ impl Roster {
         }
         record.left = Some((departure, cx.timestamp()));
         cx.write(record.put());
+        self.dismissed.insert(record.key());
         self.former.insert(record.key(), record);
         if self.former.len() > MOST_REMEMBERED {
             let oldest =
                 self.former.values().min_by_key(|it| it.left.map(|(_, at)| at)).expect("there are many");
             cx.write(oldest.delete());
+            self.dismissed.remove(&oldest.key());
             self.former.remove(&oldest.key());
         }
     }
@@ -81,6 +88,11 @@ impl Membership {
     /// Whether this leader does not know what a node has. It has never heard the node, or has given it up.
     pub fn has_unseen_disk(&self, name: &str) -> bool {
         self.roster.named(name).and_then(|node| self.roster.get(node)).is_none_or(Node::is_unheard)
+    }
+
+    /// Notes that a node has called with the folder that was drained.
+    pub fn dismiss(&mut self, name: &str) {
+        self.roster.dismissed.insert(name.into());
     }
 
     /// Records that nothing is needed of a node that was given up.

@@ -29,6 +29,8 @@ pub struct Roster {
     sessions: BTreeMap<SessionId, NodeId>,
     /// The records of the nodes that [have left](super::former), by name.
     pub(super) former: BTreeMap<String, NodeRecord>,
+    /// Those of them that this leader has told to go.
+    pub(super) dismissed: BTreeSet<String>,
     /// What a typical link between hosts carries, in bytes a second, once that has been measured.
     pub(super) link_speed: Option<f64>,
 }
@@ -181,7 +183,8 @@ impl Roster {
         let machines = BTreeSet::from_iter(present.iter().map(|record| record.process.machine.clone()));
         let former = former.into_iter().map(|record| (record.key(), record)).collect();
         let nodes = (0..).map(NodeId).zip(present.into_iter().map(Node::new)).collect();
-        let mut roster = Self { nodes, sessions: BTreeMap::new(), former, link_speed: None };
+        let mut roster =
+            Self { nodes, sessions: BTreeMap::new(), former, dismissed: BTreeSet::new(), link_speed: None };
         machines.iter().for_each(|machine| roster.label(machine));
         roster
     }

@@ -78,6 +78,10 @@ impl Root {
             record.skip_ids_to(id_of_clock(cx.timestamp()));
             cx.write(Change::Delete(ABANDONED.into()));
         }
+        if restored_in.is_none() && predates_revocations(contents) {
+            // It may have revoked a token that one of its backups still has.
+            record.history.revocation = Some(cx.fresh_run());
+        }
         if let Some(restored) = restored_in {
             if restored > record.history.closed {
                 let latest = record.history.latest();
@@ -224,8 +228,11 @@ impl Root {
     /// Whether an object that the catalogue does not list may have been acknowledged after the backup from
     /// which the catalogue was restored. Such an object is not garbage: a newer backup may yet turn up.
     pub fn may_have_forgotten(&self, object: Object) -> bool {
-        let is_from_before = self.restored_in.is_some_and(|term| RunId(object.run).term() <= term);
-        is_from_before && object.kind != Kind::Checkpoint
+        self.was_restored_after(RunId(object.run)) && object.kind != Kind::Checkpoint
+    }
+
+    pub fn was_restored_after(&self, run: RunId) -> bool {
+        self.restored_in.is_some_and(|term| run.term() <= term)
     }
 
     pub fn may_have_forgotten_any(&self) -> bool {
@@ -262,6 +269,13 @@ impl RootRecord {
         self.jobs = self.jobs.max(id);
         self.batches = self.batches.max(id);
     }
+}
+
+/// Whether the root was written by a release that kept no record of revocations.
+fn predates_revocations(contents: &Contents) -> bool {
+    let root = RootRecord::rows(contents).find(|(_, root)| root.is_ok());
+    let root = root.and_then(|(name, _)| serde_json::from_slice::<serde_json::Value>(&contents[name]).ok());
+    root.is_some_and(|root| root.pointer("/history/revocation").is_none())
 }
 
 /// Adds the stamps that come `after` one, up to the end of a term.

@@ -4,8 +4,9 @@ use std::fmt::Debug;
 
 use phantom_simulation::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
-    new_leader_removes_on_full_disks, replaced_coordinator_answers, store_forgets_while_disks_are_full,
-    store_is_emptied, tail_rots, witnesses_of_an_unanswered_batch_return_late,
+    new_leader_removes_on_full_disks, removals_outgrow_the_reserve, replaced_coordinator_answers,
+    store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
+    witnesses_of_an_unanswered_batch_return_late,
 };
 
 fn check<T: PartialEq<U> + Debug, U: Debug>(scenario: fn(u64) -> anyhow::Result<T>, expected: U) {
@@ -38,6 +39,13 @@ fn a_batch_that_no_keeper_has_taken_is_not_confirmed() {
 #[test]
 fn a_new_leaders_removal_on_full_disks_is_given_back() {
     check(new_leader_removes_on_full_disks, ["large", "small"]);
+}
+
+/// An open bug: see `journal/bugs/full-disks-write-has-no-tail.md`.
+#[test]
+#[should_panic = "the catalogue has gone back"]
+fn so_are_any_number_of_removals() {
+    check(removals_outgrow_the_reserve, ["job"]);
 }
 
 #[test]

@@ -76,7 +76,7 @@ fn a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes
 
 #[test]
 fn nor_does_a_whole_rack() {
-    for (address, seconds) in [("127.0.0.1:1", 0), ("head:1", config().failure_timeout.as_secs())] {
+    for (address, seconds) in [("127.0.0.1:1", 0), ("head:1", config().failure_timeout.as_secs() as u32)] {
         for survivor_calls in [false, true] {
             let mut rig = Rig::new(5, None);
             let founding_wait = crate::founding_wait(&address.into(), config().failure_timeout);

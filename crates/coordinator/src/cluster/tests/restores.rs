@@ -77,10 +77,43 @@ fn a_restore_into_an_empty_store_brings_back_no_drained_node_and_keeps_out_no_he
         rig.greet(3, NodeHello { drained_at, ..rig.hello(3) });
         rig.wait(60);
         assert_eq!(rig.cluster.status().drained, ["n3"]);
+        rig.act(|cluster| cluster.drain("n3")).unwrap();
     }
     rig.greet(3, heir);
     rig.wait(60);
     assert_eq!(rig.cluster.status().voters.len(), 4);
+}
+
+#[test]
+fn a_node_that_was_drained_before_a_restore_is_released_only_once_it_has_called() {
+    let mut rig = Rig::new(4, None);
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    rig.wait(60);
+    rig.cut_power(restored(rig.catalogue.clone(), 50), 51, config());
+    rig.rejoin(0..3);
+    rig.wait(60);
+    assert_eq!(rig.act(|cluster| cluster.drain("n3")).unwrap_err().kind, api::ErrorKind::Refused);
+    rig.rejoin(3..4);
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+}
+
+#[test]
+fn a_restore_honours_no_token_of_a_release_that_recorded_no_revocation() {
+    let mut rig = Rig::new(3, None);
+    rig.issue_token("eve", "hers");
+    rig.issue_token("bob", "his");
+    let mut root = rig.root();
+    root["history"].as_object_mut().unwrap().remove("revocation").unwrap();
+    rig.catalogue.insert(format!("cluster/{}", root["cluster"]), root.to_string().into()).unwrap();
+    let backup = rig.catalogue.clone();
+    rig.catalogue.remove("token/eve").unwrap();
+    rig.hand_over();
+    rig.wait(5);
+    assert!(rig.cluster.tables.tokens.has_user("bob"));
+
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..3);
+    assert!(!rig.cluster.tables.tokens.has_user("eve"));
 }
 
 #[test]

@@ -1,0 +1,16 @@
+# A restored catalogue trusted voters that had since lost their votes
+
+**State:** mended. **Found by** a review of the known limits.
+
+**How it showed.** After a backup, machines went down one by one, and a token was revoked on the last. The backup was restored into an empty store while only the others were up. They vouched for it, and the token worked (P58, P83).
+
+**Cause.** The backup's voters stand for those of its time. A majority of them has the first write that it lacks, but need not have any later one.
+
+**Fix.** Each change of the voters makes a new *roll*, which counts the nodes, and which they remember beside their stamps. A restored catalogue with users' tokens that is shown a later roll than its own waits for that many nodes (`history/census.rs`).
+To revoke every token instead would have been simpler, but would have done so after any node's restart.
+
+**Test.** `a_restore_honours_no_token_that_was_revoked_after_its_voters_had_left` in `crates/coordinator/src/cluster/tests/restores.rs`, and the next test there for when it waits.
+
+**Cost.** Such a restore needs `accept-loss` if a machine is dead, and the operator then takes the risk. Changes of voters under earlier builds left no roll.
+
+**Attempt to break it.** None yet.
