@@ -25,6 +25,8 @@ const AFTER_REFUSAL: Duration = Duration::from_secs(2);
 
 /// A session that a leader has accepted.
 pub struct Connection {
+    /// The leader's own.
+    pub failure_timeout: Duration,
     pub coordinator: Address,
     pub reports: Sender<Report>,
     pub orders: Receiver<Order>,
@@ -136,11 +138,12 @@ async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::
         stock,
     };
     match ask(&mut reports, &mut orders, &Report::Hello(Hello::Node(hello).into()), silence).await? {
-        Order::Welcome(cluster, epoch) => {
+        Order::Welcome(cluster, epoch, failure_timeout) => {
             info!(%coordinator, %epoch, "joined");
             node.store.give_up_waiting(is_disk_hung);
             node.unreported_crash.lock().take();
             Ok(Answer::Welcome(Connection {
+ failure_timeout,
                 coordinator: coordinator.clone(),
                 reports,
                 orders,

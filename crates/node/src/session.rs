@@ -44,7 +44,8 @@ pub enum Ending {
 
 /// Follows a leader's orders until the session ends.
 pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
-    let Connection { coordinator, mut reports, mut orders, cluster, epoch } = connection;
+    let Connection { coordinator, mut reports, mut orders, cluster, epoch, failure_timeout } = connection;
+    let heartbeat = heartbeat(failure_timeout.min(node.config.failure_timeout));
     let (queue, mut unsent) = ReportQueue::new(&node.workers);
     let receive_orders = async {
         if !leader::record_cluster(node, cluster).await {
@@ -73,7 +74,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         biased;
         ending = receive_orders => ending,
         () = send_reports => Ending::Disconnected,
-        never = send_heartbeats(node, &queue, heartbeat(node.config.failure_timeout)) => never,
+        never = send_heartbeats(node, &queue, heartbeat) => never,
         never = report_damage(node, &queue) => never,
         never = report_leaving(node, &queue) => never,
     };

@@ -17,7 +17,8 @@ use crate::{Allowance, ClusterId, Directory, Export, LaneSet, Measurement, Route
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
     /// Accepts a [`Hello`](crate::Hello).
-    Welcome(ClusterId, Epoch),
+    /// The time is the leader's failure timeout, which may be shorter than the node's.
+    Welcome(ClusterId, Epoch, Duration),
     /// Turns a [`Hello`](crate::Hello) away, with the reason.
     Refuse(String),
     /// A sign of life.

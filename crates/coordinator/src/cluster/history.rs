@@ -19,6 +19,9 @@ use crate::queries::losses;
 /// A write draws a stamp once so much has been written without one.
 const MOST_UNSTAMPED_BYTES: usize = 1 << 20;
 
+/// A client's write of this size is acknowledged before more work starts.
+const LARGE_WRITE: usize = 4 << 20;
+
 /// What a client wants of the catalogue. Each needs all that those before it do.
 #[derive(Clone, Copy, PartialEq, PartialOrd)]
 pub enum Access {
@@ -166,6 +169,18 @@ impl Cluster {
 
     /// Every write that ends something draws a stamp, whoever decided it. So does any other, once much has been written without one.
     ///
+    /// Whether a large write is still on its way to the keepers. The orders and records of new passes would take the same
+    /// connections, and make its client wait several times as long. Later writes do not lengthen the wait.
+    pub(super) fn awaits_large_write(&mut self) -> bool {
+        let bytes = |change: &Change| if let Change::Put(_, value) = change { value.len() } else { 0 };
+        if self.cx.changes().iter().map(bytes).sum::<usize>() >= LARGE_WRITE {
+            self.large_write = self.large_write.or(self.history.visible());
+        }
+        let is_on_its_way = |stamp| Some(stamp) > self.history.acknowledged() && self.history.waiting().is_none();
+        self.large_write = self.large_write.filter(|&stamp| is_on_its_way(stamp));
+        self.large_write.is_some()
+    }
+
     /// Keepers are sent writes only with a stamp, and until then the leader's tail must hold on to them. That
     /// also holds the records that are deleted, which may be of any size.
     pub(super) fn stamp_if_due(&mut self) {

@@ -119,6 +119,8 @@ pub struct Cluster {
     awaits_loads_since: Option<Duration>,
     /// The latest visible stamp, and the bytes that have been written since its write.
     unstamped: (Option<RunId>, usize),
+    /// The stamp of the [large write](Self::awaits_large_write) for which new work waits.
+    large_write: Option<RunId>,
     /// Whether a node has listed garbage while there was doubt about the catalogue.
     has_spared_garbage: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
@@ -168,6 +170,7 @@ impl Cluster {
             reviewed_at: now,
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
+            large_write: None,
             has_spared_garbage: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
@@ -294,8 +297,9 @@ impl Cluster {
             self.enforce_storage_quotas();
             self.release_dependants();
         }
+        let is_settled = !self.awaits_large_write() && self.members.is_steady();
         // What is left of a catalogue's last reserve is for the removals that free its disk.
-        if self.members.is_steady() && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
+        if is_settled && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
             self.reroute_passes();
             self.call_off_moves_to_lost_layouts();
             self.start_sums();

@@ -82,6 +82,8 @@ struct Keeper {
     sent: Progress,
     /// Whether it has been sent only a part of what it lacks.
     is_midway: bool,
+    /// The write that it is being sent. It counts for that once it has it, however many have followed.
+    goal: Option<Progress>,
     /// The parts for which it has yet to answer, with their sizes.
     unanswered: VecDeque<(Progress, usize)>,
     kept: Progress,
@@ -120,6 +122,7 @@ impl Keeper {
             rack: process.rack.clone(),
             sent: Progress::default(),
             is_midway: false,
+            goal: None,
             unanswered: VecDeque::new(),
             kept: Progress::default(),
             lacks_base: false,
@@ -148,8 +151,13 @@ impl Keeper {
             self.note_gap();
         }
         self.is_midway = self.sent.steps < committed;
-        if !self.is_midway {
-            self.sent.stamp = Some(stamp);
+        let latest = Progress { steps: committed, stamp: Some(stamp) };
+        for goal in [latest].into_iter().chain(self.goal.take()) {
+            if self.sent.steps >= goal.steps {
+                self.sent = self.sent.max(goal);
+            } else {
+                self.goal = Some(goal);
+            }
         }
         let stamp = self.note_sent(&stretch, now).stamp;
         Some(Part { content: Content::Writes(stretch), stamp })

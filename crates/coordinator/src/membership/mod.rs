@@ -263,7 +263,7 @@ impl Membership {
         );
         let node = self.roster.connect(session, hello, self.now, cx);
         self.detector.watch(node);
-        cx.send(session, Order::Welcome(id, self.epoch));
+        cx.send(session, Order::Welcome(id, self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);
         if !self.is_assembled {

@@ -87,6 +87,28 @@ fn a_stream_of_writes_that_no_disk_takes_holds_up_none_of_them_for_ever() {
     assert!(keepers.have(RunId(1), 2) && !keepers.have_a_copy(RunId(9)));
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_keeper_that_never_catches_up_counts_for_a_write_once_it_has_all_of_that() {
+    use phantom_catalogue::{Catalogue, Change, Memory};
+
+    let (leader, _) = Catalogue::new(Memory::default()).campaign("leader", Duration::ZERO).await;
+    let mut keepers = Keepers::default();
+    let machine = on_machine("a");
+    keepers.review(Duration::ZERO, |_| true, [(SessionId(0), &machine)].into_iter());
+    let mut has_first = Vec::new();
+    // Each write takes three parts, and only one part is sent between two of them.
+    for stamp in 1..=4 {
+        let put = |number| Change::Put(format!("{stamp} {number}"), vec![0; PART_BYTES].into());
+        leader.write((0..3).map(put).collect()).await.unwrap();
+        keepers.note_commit(RunId(stamp));
+        assert_eq!(keepers.supply(leader.tail(), false, Duration::ZERO).len(), 1);
+        keepers.hear(SessionId(0), true, Duration::ZERO);
+        has_first.push(keepers.have_a_copy(RunId(1)));
+    }
+    assert_eq!(has_first, [false, false, true, true]);
+    assert!(!keepers.have_a_copy(RunId(2)));
+}
+
 #[test]
 fn a_keeper_that_dies_midway_does_not_hide_that_another_has_had_the_stamp() {
     let stamp = RunId(1);
