@@ -122,6 +122,8 @@ pub struct Cluster {
     unstamped: (Option<RunId>, usize),
     /// How many bytes of new work the keepers can take.
     room_in_tails: u64,
+    /// The stamp of the [large write](Self::awaits_large_write) for which new work waits.
+    large_write: Option<RunId>,
     /// Whether a node has listed garbage while there was doubt about the catalogue.
     has_spared_garbage: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
@@ -172,6 +174,7 @@ impl Cluster {
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
             room_in_tails: u64::MAX,
+            large_write: None,
             has_spared_garbage: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
@@ -299,8 +302,9 @@ impl Cluster {
             self.enforce_storage_quotas();
             self.release_dependants();
         }
+        let is_settled = !self.awaits_large_write() && self.members.is_steady();
         // What is left of a catalogue's last reserve is for the removals that free its disk.
-        if self.members.is_steady() && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
+        if is_settled && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
             self.reroute_passes();
             self.call_off_moves_to_lost_layouts();
             self.start_sums();
