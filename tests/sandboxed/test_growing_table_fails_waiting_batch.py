@@ -2,6 +2,7 @@
 
 import numpy as np
 import pyarrow as pa
+import pytest
 from deltalake import write_deltalake
 
 from .rigs import SCRATCH, Cluster, until, wait_for
@@ -14,13 +15,14 @@ def edges(count: int) -> pa.Table:
     return pa.table({"src": src, "dst": dst})
 
 
-def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> None:
+@pytest.mark.parametrize("name", [TABLE.name, "tab*"])
+def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown(name: str) -> None:
     cluster = Cluster(2, "--memory", "1GiB")
     coordinator = cluster.coordinator()
     write_deltalake(TABLE, edges(4_000_000))
     batch = cluster.batch({"name": "parts", "algorithm": "cc"})
     cluster.start("submit", "g", batch, "--await-load", "2m", "--key", "night")
-    load = cluster.start("load", "g", "--edges", TABLE)
+    load = cluster.start("load", "g", "--edges", SCRATCH / name)
     until("the batch to be accepted", cluster.jobs, 90, step=0.02)
     write_deltalake(TABLE, edges(10), mode="append")
     cluster.kill(coordinator)

@@ -3,6 +3,7 @@
 //! The state machine is behind one lock, which every heartbeat takes. So whatever takes time in proportion to a
 //! user's input, such as checking jobs or planning a load, runs on a blocking thread between two questions.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -15,13 +16,12 @@ use phantom_api::{
 use phantom_delegate::Task;
 use phantom_delegate::tasks::Survey;
 use phantom_protocol::PickRows;
-use phantom_tables::Proof;
+use phantom_tables::{Input, Proof};
 use serde::Serialize;
 use tokio::task::JoinSet;
 
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
-use crate::origin::Asked;
 use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens};
 use crate::view::View;
@@ -87,13 +87,12 @@ impl Coordinator {
             (None, Source::Files(files)) => self.survey_turns.turn_for(files.paths(), PLANNING / 2).await?.1,
             (mounts, _) => mounts.unwrap_or_else(|| "the generator".into()),
         };
-        let survey_of = |input| self.clone().survey(input, mounts.clone(), earlier);
-        let as_before =
-            pinned.map(|pinned| (survey_of(pinned.apply_to(input.clone())), pinned, Asked::new(&input)));
-        let afresh = survey_of(input);
+        let survey_of = |versions| self.clone().survey(input.clone(), versions, mounts.clone(), earlier);
+        let as_before = pinned.map(|pinned| (survey_of(pinned.versions.clone()), pinned));
+        let afresh = survey_of(BTreeMap::new());
         let survey = async move {
-            if let Some((survey, pinned, asked)) = as_before
-                && let Some(planned) = survey.await.ok().and_then(|planned| pinned.confirm(planned, asked))
+            if let Some((survey, pinned)) = as_before
+                && let Some(planned) = survey.await.ok().filter(|planned| pinned.confirms(planned))
             {
                 return Ok(planned);
             }
@@ -110,6 +109,7 @@ impl Coordinator {
     async fn survey(
         self,
         input: Source,
+        pinned: BTreeMap<String, i64>,
         mounts: String,
         earlier: Option<Proof>,
     ) -> Result<source::Planned, String> {
@@ -117,7 +117,7 @@ impl Coordinator {
         if let Source::Files(files) = &input {
             let here =
                 |task: Survey| async { self.survey_turns.turn_at(&mounts).await.call(|| task.run()).await };
-            let mut task = Survey(source::input(files.clone())?);
+            let mut task = Survey(Input { pinned, ..source::input(files.clone())? });
             let mut outcome = self.delegates.run(&task, here).await;
             if outcome
                 .as_ref()

@@ -1,7 +1,6 @@
 //! Turns what a client asked to load into splits that nodes can read. Only footers and headers are read here.
 
 use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use phantom_api::{self as api, Files, Generated};
@@ -114,40 +113,20 @@ pub fn spec(
 
 /// The versions of its tables at which an earlier leader began a load.
 pub struct Pinned {
-    versions: BTreeMap<PathBuf, i64>,
+    pub versions: BTreeMap<String, i64>,
     user: Option<String>,
     input: Fingerprint,
 }
 
 impl Pinned {
     pub fn of(load: &LoadRecord) -> Option<Self> {
-        let versions =
-            BTreeMap::from_iter(load.versions.iter().map(|(path, &version)| (path.into(), version)));
+        let versions = load.versions.clone();
         (!versions.is_empty()).then(|| Self { versions, user: load.user.clone(), input: load.input.clone() })
     }
 
-    /// The load's `source`, with those versions named.
-    pub fn apply_to(&self, source: api::Source) -> api::Source {
-        let api::Source::Files(mut files) = source else { return source };
-        let of_edges = files.edge_tables.iter_mut().map(|table| &mut table.path);
-        let of_vertices = files.vertex_tables.iter_mut().map(|table| &mut table.path);
-        for path in
-            [&mut files.edges, &mut files.vertices].into_iter().chain(of_edges).chain(of_vertices).flatten()
-        {
-            if let Some(version) = self.versions.get(Path::new(path)) {
-                *path = format!("{}@{version}", path.trim_end_matches('/'));
-            }
-        }
-        api::Source::Files(files)
-    }
-
-    /// The plan of that, as that of what was `asked` for. There is none if the paths now lead to other files.
-    pub fn confirm(&self, planned: Planned, mut asked: Asked) -> Option<Planned> {
-        let Source::Files(plan) = &*planned.source else { return None };
-        asked.note_versions(&plan.versions);
-        asked.proof = planned.asked.proof;
-        (planned.fingerprint.loaded_by(self.user.as_deref()) == self.input)
-            .then_some(Planned { asked, ..planned })
+    /// Whether a plan with those versions is the load's. It is not if the paths now lead to other files.
+    pub fn confirms(&self, planned: &Planned) -> bool {
+        planned.fingerprint.loaded_by(self.user.as_deref()) == self.input
     }
 }
 
@@ -212,6 +191,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_unmarked,
         roots,
         wants_contents: false,
+        pinned: BTreeMap::new(),
     })
 }
 

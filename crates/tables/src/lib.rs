@@ -107,6 +107,8 @@ pub struct Input {
     pub roots: Option<Vec<String>>,
     /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
     pub wants_contents: bool,
+    /// The [versions](Plan::versions) of an earlier plan. Those tables are read as they were then, unless a path names a version.
+    pub pinned: BTreeMap<String, i64>,
 }
 
 /// How to read a text file that has no header.

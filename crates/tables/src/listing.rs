@@ -33,8 +33,14 @@ pub fn list(tables: &[&[String]], input: &Input, warnings: &mut Vec<String>) -> 
     let mut shared = Shared::among(tables);
     let mut all = Vec::new();
     for paths in tables {
-        let mut listing =
-            Listing { walk: Walk::within(roots), roots, shared, earlier: &all, ..Listing::default() };
+        let mut listing = Listing {
+            walk: Walk::within(roots),
+            roots,
+            pinned: input.pinned.clone(),
+            shared,
+            earlier: &all,
+            ..Listing::default()
+        };
         // As a `Path`, each is the same with more slashes and dots.
         let mut added = BTreeSet::new();
         paths
@@ -68,6 +74,7 @@ pub struct Listed {
 #[derive(Default)]
 struct Listing<'a> {
     roots: Option<&'a [String]>,
+    pinned: BTreeMap<String, i64>,
     shared: Shared,
     /// The input's other tables, as far as they have been listed.
     earlier: &'a [Listed],
@@ -152,7 +159,7 @@ impl Listing<'_> {
         files: Vec<File>,
     ) -> Result<(), Error> {
         lake::refuse_other_logs(path, &files)?;
-        let mention = Mention::new(log, path, version);
+        let mention = Mention::new(log, path, version.or(self.pinned.get(path).copied()));
         let mut known = self.earlier.iter().flat_map(|listed| &listed.tables).chain(&self.tables);
         let table = match known.find_map(|table| table.if_meant_by(path, &mention)) {
             Some(table) => table,
