@@ -68,7 +68,6 @@ def test_a_time_in_the_zone_of_sparks_session_is_not_taken_for_utc(
     assert [time.hour for time in values(cluster, tmp_path, "p", types={"p": "timestamp"})] == [22, 3]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="delta-char-not-padded")
 def test_a_char_is_padded(cluster: phantom.Cluster, tmp_path: Path) -> None:
     chars = {"type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(4)"}}
     delta_table(tmp_path, {"name": "c", **chars}, {"name": "p", **chars})
@@ -76,6 +75,36 @@ def test_a_char_is_padded(cluster: phantom.Cluster, tmp_path: Path) -> None:
     append(tmp_path, 2, "x   ", c=["äb  "])
     assert values(cluster, tmp_path, "c") == ["äb  "] * 2
     assert load(cluster, tmp_path, edge_where="p = 'x   ' AND c = 'äb  '").edges == 2
+
+
+def test_the_padding_of_a_char_does_not_count_beside_a_literal_or_another_char(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    def chars(name: str, width: int) -> dict[str, Any]:
+        return {"name": name, "type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": f"char({width})"}}
+
+    path = tmp_path / "table"
+    path.mkdir()
+    delta_table(path, chars("c", 4), chars("p", 6), {"name": "s", "type": "string"})
+    append(path, 1, "ACH", c=["ACH "], s=["ACH"], payee=[2])
+    append(path, 2, "ACH   ", c=["ACH"], s=["ACH "], payee=[3])
+    append(path, 3, "WIRE", c=["CARD"], s=["x"], payee=[1])
+    graph = load(cluster, path, vertices=path, edge_columns=["c", "p", "s"])
+    for condition, kept in {
+        "c = 'ACH' AND 'ACH' = p": [1, 2],
+        "c IN ('ACH      ', 'x')": [1, 2],
+        "p NOT IN ('ACH')": [3],
+        "c BETWEEN 'A' AND 'ACH'": [1, 2],
+        "c > 'ACH'": [3],
+        "c = p": [1, 2],
+        "c = s": [2],
+    }.items():
+        assert [row["id"] for row in payers(load(cluster, path, edge_where=condition), [])] == kept, condition
+        assert sorted(graph.cc(where=condition).to_arrow()["id"].to_pylist()) == kept, condition
+        rows = graph.degree(edge_where=condition).to_arrow().to_pylist()
+        assert sorted(row["id"] for row in rows if row["out_degree"]) == kept, condition
+    job = graph.aggregate({"n": "sum(self.c = other.p)"}, direction="out", where="c = 'ACH'")
+    assert job.to_arrow().sort_by("id")["n"][0].as_py() == 1
 
 
 def test_a_partition_may_be_widened_from_dates_to_times(cluster: phantom.Cluster, tmp_path: Path) -> None:

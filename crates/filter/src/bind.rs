@@ -15,7 +15,7 @@ use super::members::{Members, has_string};
 use super::operand::{List, Literal, Operand, field_named};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
-use super::uuids;
+use super::{padding, uuids};
 
 /// A condition whose literals have their columns' types. Columns are named.
 #[derive(Debug)]
@@ -27,6 +27,8 @@ pub enum Test {
     Is(Box<Test>, Option<bool>),
     /// A test that also reads some columns which are computed for it.
     With(Vec<(&'static str, Formula<Test>)>, Box<Test>),
+    /// A test that sees these columns without their padding.
+    Trimmed(Vec<String>, Box<Test>),
     /// The same outcome in every row. `None` is unknown.
     Constant(Option<bool>),
     IsNull(String),
@@ -155,6 +157,19 @@ fn with_operands(
 }
 
 fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Field]) -> Result<Test, Error> {
+    let Some(padded) = padding::columns_among(&[left, right], fields) else {
+        return plain_comparison(left, operator, right, fields);
+    };
+    let [left, right] = [left, right].map(padding::trimmed_operand);
+    Ok(Test::Trimmed(padded, plain_comparison(&left, operator, &right, fields)?.into()))
+}
+
+fn plain_comparison(
+    left: &Operand,
+    operator: Operator,
+    right: &Operand,
+    fields: &[Field],
+) -> Result<Test, Error> {
     let left_kind = kind_of(left, fields)?;
     let right_kind = kind_of(right, fields).map_err(|error| match left {
         Operand::Column(_) => Error(format!("unknown column {right}; text needs 'single quotes'")),
@@ -235,6 +250,7 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
     let is_float32 = matches!(operand, Operand::Column(name) if is_float32(name, fields));
     let mut nearest = Members::new(Kind::Float);
     let mut decimals = Members::new(Kind::Text);
+    let padded = padding::columns_among(&[operand], fields);
     let mut has_null = false;
     let mut has_constant = false;
     list.try_for_each(|literal| {
@@ -243,6 +259,7 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
             return Ok(());
         };
         let item = Operand::Literal(literal);
+        let item = if padded.is_some() { padding::trimmed_operand(&item) } else { item };
         match (operand, &item) {
             (_, Operand::Literal(literal)) if is_decimal && let Some(number) = Number::of(literal) => {
                 nearest.add(Scalar::Float(number.float), Kind::Float);
@@ -286,6 +303,10 @@ fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, 
                 _ => found,
             }
         }
+    };
+    let found = match padded {
+        Some(padded) => Test::Trimmed(padded, found.into()),
+        None => found,
     };
     // A NULL in the list might be any value, so a row that is not found is unknown.
     Ok(if has_null { Test::Any(vec![found, Test::Constant(None)]) } else { found })

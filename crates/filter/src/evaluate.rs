@@ -19,7 +19,7 @@ use super::members::{self, Members};
 use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
-use super::uuids;
+use super::{padding, uuids};
 
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
 
@@ -73,6 +73,11 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
                 }
                 Chunk { rows: self.rows, column: self.column, given: &given }.evaluate(test)?
             }
+            Test::Trimmed(names, test) => {
+                let trimmed = |name| Computed::new(Type::Text, padding::trimmed_column((self.column)(name)));
+                let given = Vec::from_iter(names.iter().map(|name| (name.as_str(), trimmed(name))));
+                Chunk { rows: self.rows, column: self.column, given: &given }.evaluate(test)?
+            }
             _ => {
                 let overflowed = RefCell::new(Vec::new());
                 let outcomes = Outcomes::from(self.compare(test, &|name| self.read(name, &overflowed))?);
@@ -110,7 +115,12 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
             digits: is_decimal.then(|| column(&decimal::digits_name(name))),
         };
         Ok(match test {
-            Test::All(_) | Test::Any(_) | Test::Not(_) | Test::Is(..) | Test::With(..) => {
+            Test::All(_)
+            | Test::Any(_)
+            | Test::Not(_)
+            | Test::Is(..)
+            | Test::With(..)
+            | Test::Trimmed(..) => {
                 unreachable!("these have other tests inside them")
             }
             Test::Constant(None) => BooleanArray::new_null(self.rows),

@@ -10,6 +10,7 @@ use crate::error::Error;
 use crate::exact::Exact;
 use crate::expression::{Expression, Function, Operation};
 use crate::operand::{Literal, Operand, field_named};
+use crate::padding;
 
 #[derive(Debug)]
 pub struct Formula<T> {
@@ -21,6 +22,8 @@ pub struct Formula<T> {
 #[derive(Debug)]
 enum Step<T> {
     Column(String, Type),
+    /// A column of text, without its padding.
+    Trimmed(String),
     Literal(Literal),
     Condition(Box<T>),
     Call(Function, Vec<Formula<T>>),
@@ -66,11 +69,21 @@ impl<T> Formula<T> {
     pub fn compute(&self, rows: &impl Rows<T>) -> Result<Computed, Error> {
         let computed = match &self.step {
             Step::Column(name, of_type) => rows.column(name, *of_type),
+            Step::Trimmed(name) => {
+                Computed::new(Type::Text, padding::trimmed_column(&rows.column(name, Type::Text).column))
+            }
             Step::Literal(literal) => Computed::of_literal(literal, rows.count()),
             Step::Condition(condition) => rows.truths(condition)?,
             Step::Call(function, parts) => call(function, parts.iter().map(|part| part.compute(rows)))?,
         };
         Ok(computed.widened(self.of_type))
+    }
+
+    /// The same without its padding, if it is a column that has some.
+    pub fn trimmed(&self, fields: &[Field]) -> Option<Self> {
+        let Step::Column(name, _) = &self.step else { return None };
+        padding::is_padded(name, fields)
+            .then(|| Self { of_type: self.of_type, step: Step::Trimmed(name.clone()) })
     }
 
     /// Fails if its value is that of a column that may have been decimal, since floats would give another result.

@@ -34,6 +34,7 @@ mod members;
 mod names;
 mod operand;
 mod outcomes;
+mod padding;
 mod parse;
 mod quantity;
 mod residual;

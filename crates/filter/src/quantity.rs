@@ -177,7 +177,7 @@ impl Quantity {
                 .map(|term| Formula::bind(&term.with_nulls(&untyped), &fields, bind))
                 .collect::<Result<_, _>>()
         };
-        let recorder = Recorder {
+        let mut recorder = Recorder {
             terms: [bind_all(End::Own)?, bind_all(End::Other)?],
             untyped: untyped
                 .into_iter()
@@ -188,7 +188,14 @@ impl Quantity {
             of_type,
             is_cut: self.rest.is_some(),
         };
-        self.combiner(&recorder.blank(0), edge_fields).map(|_| recorder)
+        let Combiner(rest) = self.combiner(&recorder.blank(0), edge_fields)?;
+        let mut terms = Vec::from_iter(recorder.terms.iter_mut().flatten());
+        for [one, other] in rest.into_iter().flat_map(|rest| rest.texts) {
+            if let Some(both) = terms[one].trimmed(&fields).zip(terms[other].trimmed(&fields)) {
+                (*terms[one], *terms[other]) = both;
+            }
+        }
+        Ok(recorder)
     }
 
     /// Prepares to evaluate it from records like these.

@@ -60,6 +60,8 @@ pub enum Type {
     Float32,
     /// A decimal that has a fraction.
     Decimal(phantom_format::columns::decimal::Precision),
+    /// Text that is padded with spaces to so many characters.
+    Char(u16),
     /// A UUID.
     Uuid,
     /// Any other, such as a list.

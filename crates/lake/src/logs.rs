@@ -1,10 +1,11 @@
 //! Which log a path leads to. A table that has moved from one format to the other may have both, of which one is out of date.
 
+use phantom_format::columns::Kind;
 use phantom_store::Error;
 use phantom_store::file::File;
 
 use crate::delta::LOG_FOLDER;
-use crate::{Reason, Storage, Table, delta, iceberg};
+use crate::{Reason, Storage, Table, Type, delta, iceberg};
 
 /// The logs that can be read.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -93,7 +94,9 @@ fn read_both(path: &str, version: Option<i64>, storage: &Storage) -> Result<Tabl
 
 /// What is equal only for tables that have the same rows.
 fn contents(table: &Table) -> impl PartialEq + use<> {
-    let columns = Vec::from_iter(table.columns.iter().map(|column| (column.name.clone(), column.declared)));
+    // Iceberg has no `char(n)`.
+    let shared = |declared| if let Type::Char(_) = declared { Type::Plain(Kind::Text) } else { declared };
+    let columns = Vec::from_iter(table.columns.iter().map(|it| (it.name.clone(), shared(it.declared))));
     let files = table.files.iter().map(|file| {
         let place = phantom_store::of(&file.path).resolve(&file.path).unwrap_or_else(|_| (&file.path).into());
         (place, file.defaults.clone(), file.deletions.clone(), file.shared_positions.is_some())

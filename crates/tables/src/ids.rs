@@ -42,10 +42,16 @@ pub fn judge(input: &Input, tables: &[Findings]) -> Result<(IdKind, Vec<Vec<IdRe
         let doubts_points = kind == IdKind::Text && !is_typed && ambiguities::may_be_integers(&columns);
         verdicts.insert(prefix, (kind, chosen.is_some(), doubts_points));
     }
-    let readings = |Findings { table, ids, .. }: &Findings| {
+    let readings = |Findings { table, ids, surveys, .. }: &Findings| {
         Vec::from_iter(ids.iter().enumerate().map(|(column, id)| {
             let (kind, is_chosen, doubts_points) = verdicts[table.prefix(column)];
-            IdReading { field: Field::new(id.name, kind.kind()), is_chosen, doubts_points }
+            let is_padded = kind == IdKind::Text
+                && found(surveys, id.name).any(|(_, it)| matches!(it.kind, Evidence::Padded));
+            IdReading {
+                field: Field { is_padded, ..Field::new(id.name, kind.kind()) },
+                is_chosen,
+                doubts_points,
+            }
         }))
     };
     Ok((if has_prefixes { IdKind::Text } else { verdicts[""].0 }, tables.iter().map(readings).collect()))
@@ -79,7 +85,9 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
             | Evidence::Float32
             | Evidence::Decimal(_)
             | Evidence::Duration(_) => int_file = Some(file),
-            Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid => text_file = Some(file),
+            Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid | Evidence::Padded => {
+                text_file = Some(file)
+            }
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
                 return Err(Error::at(file, format!("the ids in `{name}` are neither integers nor strings")));

@@ -181,6 +181,7 @@ fn fields<'a>(
             precision: precision(evidence()).filter(|_| is_decimal && kind == Kind::Float),
             is_float32: has_narrow && (!has_doubles || evidence().all(is_narrow)),
             is_untyped: chosen.is_none() && evidence().next().is_none(),
+            is_padded: kind == Kind::Text && evidence().any(|it| matches!(it, Evidence::Padded)),
             ..Field::new(name, kind)
         });
         if is_decimal {
@@ -214,7 +215,7 @@ fn kind(forms: &[(&File, &Found)], chosen: Option<Kind>) -> Result<Option<Kind>,
         match &found.kind {
             Evidence::Declared(kind) => kinds.push((file, *kind)),
             Evidence::Decimal(_) | Evidence::Float32 => kinds.push((file, Kind::Float)),
-            Evidence::Uuid => kinds.push((file, Kind::Text)),
+            Evidence::Uuid | Evidence::Padded => kinds.push((file, Kind::Text)),
             Evidence::Duration(_) => kinds.push((file, Kind::Int)),
             Evidence::Sampled(_) => {}
             Evidence::Unsupported => return Ok(None),

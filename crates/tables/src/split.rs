@@ -170,6 +170,11 @@ impl Split {
         if let Format::Logged(entry) = &self.format { Some(entry) } else { None }
     }
 
+    /// How many characters the text of a `field` is padded to.
+    pub(crate) fn width_of(&self, field: &Field) -> usize {
+        self.entry().and_then(|entry| entry.widths.get(&field.name)).map_or(0, |&width| width.into())
+    }
+
     /// Its file, and those that list the deleted rows of that.
     pub(crate) fn files(&self) -> impl Iterator<Item = &File> {
         [&self.file].into_iter().chain(self.entry().into_iter().flat_map(Entry::files))

@@ -80,6 +80,8 @@ pub enum Evidence {
     Float32,
     /// The file declares integers, and its writer says that they count this unit of time.
     Duration(String),
+    /// Its table's log declares a `char(n)`.
+    Padded,
     /// The file declares UUIDs, which are read as text.
     Uuid,
     /// Values were sampled; there may have been none.

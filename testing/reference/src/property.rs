@@ -16,17 +16,24 @@ pub(crate) struct Property {
     example: Value,
     /// That of its field, if it is an edge column that was read from one.
     kind: Option<Kind>,
+    /// Whether it is a `char(n)`.
+    pub is_padded: bool,
 }
 
 impl Property {
     pub fn of_each(values: Vec<Value>) -> Self {
         let example = values.iter().find(|&value| *value != Value::Null).cloned().unwrap_or(Value::Null);
-        Self { places: (0..values.len() as u32).collect(), values, example, kind: None }
+        Self { places: (0..values.len() as u32).collect(), values, example, kind: None, is_padded: false }
     }
 
     /// The same, with the type of a field, of which this is a value.
     pub fn like(self, example: Value, field: &Field) -> Self {
-        Self { example, kind: Some(field.kind).filter(|_| !field.is_untyped), ..self }
+        Self {
+            example,
+            kind: Some(field.kind).filter(|_| !field.is_untyped),
+            is_padded: field.is_padded,
+            ..self
+        }
     }
 
     /// What its times are, if it can hold any.
@@ -60,9 +67,15 @@ enum Bits {
 
 impl PropertyBuilder {
     /// Every vertex's value is NULL until it is set.
-    pub fn new(vertices: usize, example: Value) -> Self {
+    pub fn new(vertices: usize, example: Value, is_padded: bool) -> Self {
         Self {
-            property: Property { values: vec![Value::Null], places: vec![0; vertices], example, kind: None },
+            property: Property {
+                values: vec![Value::Null],
+                places: vec![0; vertices],
+                example,
+                kind: None,
+                is_padded,
+            },
             places: HashMap::default(),
         }
     }

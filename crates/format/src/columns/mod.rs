@@ -92,6 +92,9 @@ pub struct Field {
     /// Whether it has floats that were loaded by a release that made floats of decimals too, and did not record which.
     #[serde(default)]
     pub may_be_decimal: bool,
+    /// Whether it is text of a `char(n)`, whose last spaces do not count beside a literal or another such column.
+    #[serde(default)]
+    pub is_padded: bool,
 }
 
 impl Field {
@@ -104,6 +107,7 @@ impl Field {
             is_untyped: false,
             precision: None,
             may_be_decimal: false,
+            is_padded: false,
         }
     }
 

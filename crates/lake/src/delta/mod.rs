@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 
 use delta_kernel::actions::deletion_vector::DeletionVectorDescriptor;
 use delta_kernel::scan::state::{DvInfo, ScanFile};
-use delta_kernel::schema::{DataType, PrimitiveType, StructField};
+use delta_kernel::schema::{DataType, MetadataValue, PrimitiveType, StructField};
 use delta_kernel::table_features::ColumnMappingMode;
 use delta_kernel::{Engine, KernelError, Snapshot};
 use phantom_format::columns::{Kind, time};
@@ -17,6 +17,8 @@ use crate::vectors::FRAME_BYTES;
 use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
 
 pub const LOG_FOLDER: &str = "_delta_log";
+/// Where Spark notes that a column of strings is a `char(n)`.
+const SPARKS_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 
 /// The folder of the table, if `path` is that of its log.
 pub fn table_of(path: &str) -> Option<&str> {
@@ -101,6 +103,7 @@ fn spelled_out(text: &str, declared: Type) -> String {
     match declared {
         // The shortest spelling of 32 bits means another number in 64.
         Type::Float32 if let Ok(float) = text.parse::<f32>() => f64::from(float).to_string(),
+        Type::Char(width) => format!("{text:0$}", width.into()),
         _ => text.to_owned(),
     }
 }
@@ -132,6 +135,12 @@ fn deletion(info: &DvInfo, root: &Url, engine: &StoreEngine) -> Result<Option<De
     Ok(Some(Deletion::Inline(bytes)))
 }
 
+/// The n of a `char(n)`.
+fn width_of(field: &StructField) -> Option<u64> {
+    let MetadataValue::String(declared) = field.metadata().get(SPARKS_TYPE)? else { return None };
+    declared.strip_prefix("char(")?.strip_suffix(')')?.parse().ok()
+}
+
 fn type_of(field: &StructField) -> Type {
     use PrimitiveType::*;
     Type::Plain(match field.data_type().as_primitive_opt() {
@@ -141,6 +150,9 @@ fn type_of(field: &StructField) -> Type {
         Some(Decimal(decimal)) => return Type::Decimal([decimal.precision(), decimal.scale()]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,
+        Some(String) if let Some(width) = width_of(field) => {
+            return width.try_into().map_or(Type::Unsupported, Type::Char);
+        }
         Some(String) => Kind::Text,
         Some(Binary) => Kind::Bytes,
         Some(Date) => Kind::Date,

@@ -18,6 +18,8 @@ pub struct Entry {
     pub names: Arc<Vec<String>>,
     /// Those in which any 16 bytes are a UUID, whatever the file says.
     pub uuids: Vec<String>,
+    /// By column, how many characters its text is padded to.
+    pub widths: BTreeMap<String, u16>,
     /// By column, the value of every row if the file lacks that column.
     constants: BTreeMap<String, Option<Vec<u8>>>,
     deletions: Vec<Deletion>,
@@ -27,6 +29,7 @@ impl Entry {
     pub fn new(
         names: Arc<Vec<String>>,
         uuids: Vec<String>,
+        widths: BTreeMap<String, u16>,
         listed: &DataFile,
         storage: &Storage,
     ) -> Result<Self, Error> {
@@ -37,6 +40,7 @@ impl Entry {
         Ok(Self {
             names,
             uuids,
+            widths,
             constants: defaults.chain(partition).collect(),
             deletions: listed.deletions.iter().map(|it| it.try_map(find)).collect::<Result<_, _>>()?,
         })

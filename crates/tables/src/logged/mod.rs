@@ -105,13 +105,14 @@ impl LoggedTable {
     /// Leaves out the files that `filter` rules out by their partitions, and says whether there were any.
     pub fn prune(&mut self, filter: &Filter, types: &BTreeMap<String, Kind>) -> bool {
         let named = filter.columns();
-        let field = |column: &phantom_lake::Column| match evidence(column.declared) {
-            Evidence::Declared(kind)
-                if named.contains(&&*column.name) && types.get(&column.name).is_none_or(|it| *it == kind) =>
-            {
-                Some(Field::new(&column.name, kind))
-            }
-            _ => None,
+        let field = |phantom_lake::Column { name, declared, .. }: &phantom_lake::Column| {
+            let field = match *declared {
+                Type::Plain(kind) => Field::new(name, kind),
+                Type::Char(_) => Field { is_padded: true, ..Field::new(name, Kind::Text) },
+                _ => return None,
+            };
+            let is_as_declared = types.get(name).is_none_or(|kind| *kind == field.kind);
+            (named.contains(&name.as_str()) && is_as_declared).then_some(field)
         };
         let fields = Vec::from_iter(self.table.columns.iter().filter_map(field));
         let before = self.table.files.len();
@@ -154,6 +155,11 @@ impl LoggedTable {
         self.table
             .place_positions(|path, is_wanted| positions::paths(self.storage.find(path)?, is_wanted))?;
         let naming = Naming::of(&self.table);
+        let widths =
+            BTreeMap::from_iter(self.table.columns.iter().filter_map(|column| match column.declared {
+                Type::Char(width) => Some((column.name.clone(), width)),
+                _ => None,
+            }));
         let mut lists = BTreeSet::<Arc<Vec<String>>>::new();
         let survey_if_light = |listed: &DataFile| {
             let weight = Weight::light();
@@ -167,7 +173,7 @@ impl LoggedTable {
                 let uuids = naming.bare_uuids(&footer.survey, &names);
                 lists.insert(names.clone());
                 let names = lists.get(&names).cloned().unwrap_or(names);
-                let entry = Entry::new(names, uuids, listed, &self.storage)?;
+                let entry = Entry::new(names, uuids, widths.clone(), listed, &self.storage)?;
                 surveys.push(Survey {
                     format: Format::Logged(entry.into()),
                     columns: Vec::new(),
@@ -195,6 +201,7 @@ fn evidence(declared: Type) -> Evidence {
         Type::Plain(kind) => Evidence::Declared(kind),
         Type::Float32 => Evidence::Float32,
         Type::Decimal(precision) => Evidence::Decimal(precision),
+        Type::Char(_) => Evidence::Padded,
         Type::Uuid => Evidence::Uuid,
         Type::Unsupported => Evidence::Unsupported,
     }

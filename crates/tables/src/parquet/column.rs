@@ -77,7 +77,11 @@ impl Widths {
 
     /// The widths of the same chunk of numbers when it is read as their digits, a sign, a zero and a point.
     pub fn with_digits(self, chunk: &ColumnChunk) -> Self {
-        let letters = convert::most_digits(chunk.layout.chunk.column_descr()) + 3;
+        self.with_more(convert::most_digits(chunk.layout.chunk.column_descr()) + 3)
+    }
+
+    /// The widths of the same chunk if each row gains so many `letters`.
+    pub fn with_more(self, letters: usize) -> Self {
         Self { usual: self.usual + letters, widest: self.widest + letters, ..self }
     }
 }
@@ -240,11 +244,22 @@ impl ColumnReader {
         };
         let array = wide_deltas::narrowed(&chunk.layout, batch.column(0));
         let column = convert::from_arrow(&array, chunk.layout.chunk.column_descr(), self.target);
+        let column = column.map(|column| padded(column, self.target.width));
         let column = column.and_then(|column| self.check_calendar(column)).map_err(|misfit| {
             let row = self.rows_before.saturating_add(self.decoded + misfit.row + 1);
             Error::at(format!("{}, row {row}", chunk.file), format!("`{}` {}", chunk.name(), misfit.reason))
         })?;
         self.decoded += column.len();
         Ok(column)
+    }
+}
+
+/// A `column` with spaces after any text that has fewer characters than `width`.
+fn padded(column: Column, width: usize) -> Column {
+    match column {
+        Column::Text(texts) if width > 0 => {
+            Column::Text(texts.iter().map(|text| Some(format!("{:width$}", text?))).collect())
+        }
+        other => other,
     }
 }

@@ -65,6 +65,8 @@ pub struct Target {
     pub is_digits: bool,
     /// Whether its table's log says that it holds UUIDs.
     pub is_uuid: bool,
+    /// How many characters that log says its text is padded to.
+    pub width: usize,
 }
 
 /// `array`, which was decoded from `column`, as a column of the target's kind.

@@ -103,7 +103,7 @@ impl Reader {
             .zip(&self.open.positions)
             .filter(|(_, position)| position.is_some());
         let widths = chunks.iter().zip(present).map(|(chunk, (field, _))| match field.is_visible() {
-            true => Widths::of(chunk),
+            true => Ok(Widths::of(chunk)?.with_more(self.open.split.width_of(field))),
             false => Ok(Widths::of(chunk)?.with_digits(chunk)),
         });
         let widths = widths.collect::<Result<Vec<_>, Error>>()?;
@@ -132,7 +132,13 @@ impl Reader {
                     || self.open.split.table.keeps_digits_of(&field.name);
                 let is_uuid = field.kind == Kind::Text
                     && self.open.split.entry().is_some_and(|entry| entry.uuids.contains(&field.name));
-                let target = Target { kind: field.kind, is_chosen, is_digits: !field.is_visible(), is_uuid };
+                let target = Target {
+                    kind: field.kind,
+                    is_chosen,
+                    is_digits: !field.is_visible(),
+                    is_uuid,
+                    width: self.open.split.width_of(field),
+                };
                 Some(ColumnReader::new(Arc::new(chunk), target, widths, self.row, grant))
             });
         self.columns = readers.collect();

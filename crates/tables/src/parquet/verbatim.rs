@@ -98,7 +98,8 @@ impl Excerpts {
     fn plan(&self, field: usize) -> Result<Option<Vec<Vec<Stretch>>>, Error> {
         let OpenSplit { split, footer, positions, .. } = &self.open;
         let wanted = &split.table.fields[field];
-        let is_safe = |&position: &usize| takes_any_value(footer, position, wanted);
+        let is_safe =
+            |&position: &usize| takes_any_value(footer, position, wanted) && split.width_of(wanted) == 0;
         let Some(position) = positions[field].filter(is_safe) else { return Ok(None) };
         let mut excerpts: Vec<Vec<Stretch>> = Vec::new();
         let mut bytes = EXCERPT_BYTES;

@@ -149,6 +149,11 @@ impl<'g> Expression<'g> {
             Self::Compare(sides, accept) => {
                 let compare = |left: &Value, right: &Value| match [left, right] {
                     [Value::Overflow, _] | [_, Value::Overflow] => Ok(ANY),
+                    [Value::Text(a), Value::Text(b)] if Self::are_padded_alike(sides) => {
+                        let [a, b] =
+                            [str::from_utf8(a)?, str::from_utf8(b)?].map(|it| it.trim_end_matches(' '));
+                        Ok(certain(Some(accept(a.cmp(b)))))
+                    }
                     _ => Ok(certain(left.compare(right)?.map(accept))),
                 };
                 sides[0].with_value(row, |left| sides[1].with_value(row, |right| compare(left, right)))
@@ -167,6 +172,20 @@ impl<'g> Expression<'g> {
             _ => self.with_value(row, |value| {
                 if *value == Value::Overflow { Ok(ANY) } else { value.truth().map(certain) }
             }),
+        }
+    }
+
+    /// Whether a `char(n)` meets a literal or another `char(n)`, so that the spaces at their ends do not count.
+    fn are_padded_alike(sides: &[Self; 2]) -> bool {
+        sides.iter().any(Self::is_padded)
+            && sides.iter().all(|it| it.is_padded() || matches!(it, Self::Literal(_)))
+    }
+
+    fn is_padded(&self) -> bool {
+        match self {
+            Self::Property(property) => property.is_padded,
+            Self::Other(column) | Self::OfRow(column) => column.is_padded(),
+            _ => false,
         }
     }
 
