@@ -1,20 +1,16 @@
-# A file was ruled out by its folder, though its own column would pass
+# A file is ruled out by its folder, though its own column would pass
 
-**State:** mended.
+**State:** open. **Found by** an independent test of the connectors.
 
-**Found by** an independent test of the connectors.
+**How it shows.** `day=1/a.csv` has a column `day` with the value 2, and `day=2/a.csv` has no such column. `--edge-where "day = 2"` leaves the first file's rows out.
+Spark gives the same rows, since there a folder's value goes first.
 
-**How it showed.** `day=1/a.csv` has a column `day` with the value 2, and `day=2/a.csv` has no such column. `--edge-where "day = 2"` left the first file's rows out.
+**Cause.** A file's own column wins, and a file that its folder rules out is not opened. If any file that is kept has the column, all are opened.
 
-**Cause.** A file's own column wins, and a file that its folder ruled out was not opened. No reader can keep both promises: two tables that differ only inside a file
-that is not opened must load alike.
+**Why it stays.** No reader can keep both promises: two tables that differ only inside a file that is not opened must load alike. Opening every file would break the second
+for all partitioned tables, and letting the folder win would break the first for all tables whose files have the column.
 
-**Fix.** The rows go before the time that is saved. The names of the columns of every file that is ruled out are read (`columns_among` in `crates/tables/src/surveys.rs`), and a column
-that any file has rules none out. A file whose names cannot be read stays ruled out, as before.
+**What was tried.** The footer or the first 16 KiB of every file that is ruled out was read, and a damaged one passed over. That gave the right rows. It was undone, since
+a night's load then opens every file of a table's history.
 
-**Test.** `its_own_column_counts_though_no_file_has_one_whose_folder_passes` in `crates/tables/tests/tables/partitions.rs`, and
-`test_a_files_own_column_goes_before_a_folder_that_rules_it_out` in `python/tests/test_lake_layouts.py`.
-
-**Cost.** The footer or the first 16 KiB of each such file is read, 16 files at a time, so they are no longer unopened. A glob avoids that. Delta and Iceberg tables are not affected.
-
-**Attempt to break it.** None yet.
+**Test.** `test_a_files_own_column_goes_before_a_folder_that_rules_it_out` in `python/tests/test_lake_layouts.py` is expected to fail.

@@ -49,12 +49,23 @@ def to_arrow(data: Any) -> pa.Table:
             # An index with a name, such as `id`, is a column; one without is only pandas' row numbers.
             table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
         elif isinstance(data, Mapping):
-            table = pa.table({name: _exact_column(values) for name, values in data.items()})
+            table = pa.table({name: _exact_column(values) for name, values in _in_row_order(data).items()})
         else:
             table = data.to_arrow() if hasattr(data, "to_arrow") else pa.table(data)
     except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
         raise InvalidInput(f"cannot read a {type(data).__name__} as a table: {error}") from error
     return table
+
+
+def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:
+    """Columns as sequences. In pandas' `to_dict()` each maps the labels of rows to their values."""
+    if all(isinstance(values, Mapping) for values in columns.values()):
+        labels = dict.fromkeys(label for values in columns.values() for label in values)
+        return {name: [values.get(label) for label in labels] for name, values in columns.items()}
+    for name, values in columns.items():
+        if isinstance(values, Mapping | set | frozenset | str | bytes | bytearray):
+            raise TypeError(f"the column `{name}` is a {type(values).__name__}; give a list of its values")
+    return columns
 
 
 def _exact_column(values: Any) -> Any:

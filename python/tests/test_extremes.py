@@ -230,3 +230,12 @@ def test_a_column_of_mixed_objects_is_exact_or_refused(cluster, name):
     assert graph.edges_at([2]).sort_by("src")["x"].to_pylist() == [0.5, 3]
     with pytest.raises(phantom.InvalidInput):
         cluster.load(f"{name}-2", edges(pd.Timestamp(0).to_pydatetime(), np.datetime64(1, "ns")))
+
+
+def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Cluster, name: str) -> None:
+    edges = {"src": [1], "dst": [2]}
+    graph = cluster.load(name, edges, {"id": {0: 2, 1: 1}, "balance": {1: 70, 0: 500}})
+    assert graph.cc().to_arrow(with_columns="balance").sort_by("id")["balance"].to_pylist() == [70, 500]
+    for unordered in [{1: 70, 0: 500}, {70, 500}, "GB"]:
+        with pytest.raises(phantom.InvalidInput, match="give a list"):
+            cluster.load(f"{name}2", edges, {"id": [1, 2], "x": unordered})

@@ -185,6 +185,7 @@ def test_a_partition_may_give_the_ids(cluster: phantom.Cluster, tmp_path: Path) 
         payers(cluster, tmp_path)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="own-column-pruned-by-folder")
 def test_a_files_own_column_goes_before_a_folder_that_rules_it_out(
     cluster: phantom.Cluster, tmp_path: Path
 ) -> None:

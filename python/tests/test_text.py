@@ -1,5 +1,6 @@
 """The arguments of `load` that say how text is written, and those that allow what is usually a mistake."""
 
+import warnings
 from pathlib import Path
 from typing import Any
 
@@ -42,3 +43,13 @@ def test_a_graph_without_edges_or_with_vertices_apart_must_be_asked_for(
     with pytest.raises(phantom.PhantomError, match="allow_unmatched=True"):
         cluster.load(f"{name}2", edges, {"id": [3]})
     assert cluster.load(f"{name}2", edges, {"id": [3]}, allow_unmatched=True).vertices == 3
+
+
+def test_a_repeated_load_gives_its_own_warnings(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
+    path = tmp_path / "edges.csv"
+    path.write_text("src,dst\n1,2\n")
+    with pytest.warns(match="taken from snapshot absent"):
+        cluster.load(name, path, like="absent")
+    with warnings.catch_warnings():
+        warnings.simplefilter("error", UserWarning)
+        cluster.load(name, path)

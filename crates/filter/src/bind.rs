@@ -223,7 +223,10 @@ fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -
         None => Test::Constant(None),
         Some(Scalar::String(text)) => {
             let time = text_dates::instant(text);
-            if time.is_none() && operator.orders() && text_dates::looks_like_date(text) {
+            if time.is_none()
+                && operator.orders()
+                && (text_dates::looks_like_date(text) || text_dates::is_month(text))
+            {
                 return Err(text_dates::misleading(&name, text));
             }
             let test = Test::CompareString(name.clone(), operator, text.to_vec(), time);

@@ -19,6 +19,7 @@ use super::members::{self, Members};
 use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
+use super::text_numbers::Sizes;
 use super::{padding, uuids};
 
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
@@ -140,6 +141,10 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
                     let dates = Dates::among([&text[..]]);
                     let mut others = strings_of(column(name)).filter(|value| value != text);
                     others.try_for_each(|value| dates.check_absent(name, value))?;
+                }
+                if let Some(sizes) = Sizes::of(text).filter(|_| operator.orders()) {
+                    strings_of(column(name))
+                        .try_for_each(|value| sizes.check(name, value, *operator, text))?;
                 }
                 compare_strings(column(name), *operator, text)
             }
@@ -296,13 +301,18 @@ fn compare_alike<T: ArrowPrimitiveType>(
     BooleanArray::from_binary(a, b, |a, b| less & (a < b) | equal & (a == b) | greater & (a > b))
 }
 
-/// Checks that two strings which differ do not spell dates or UUIDs that would compare otherwise than their letters do.
+/// Checks that two strings which differ do not spell dates, numbers or UUIDs that would compare otherwise than their letters do.
 fn check_spellings(name: &str, a: &[u8], operator: Operator, b: &[u8]) -> Result<(), Error> {
-    if text_dates::looks_like_date(a) && text_dates::looks_like_date(b) {
+    if [a, b].into_iter().all(|text| text_dates::looks_like_date(text) || text_dates::is_month(text)) {
         return match operator.orders() {
             true => text_dates::check(name, a, operator, b, text_dates::instant(b)),
             false => Dates::among([b]).check_absent(name, a),
         };
+    }
+    if operator.orders()
+        && let Some(sizes) = Sizes::of(b)
+    {
+        sizes.check(name, a, operator, b)?;
     }
     match [(a, b), (b, a)].into_iter().find(|(one, other)| uuids::is_respelled(one, other)) {
         Some((usual, _)) => Err(uuids::misspelled(name, usual)),

@@ -9,7 +9,7 @@
 //! Text becomes an `expression` through `tokens`, `operand` and `parse`. For a [`Filter`], `bind` checks that against a
 //! table's fields and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`,
 //! `exact`, `members`), and all arithmetic is a `formula` for one more column (`computed`, `fixed`). `evaluate` finds its
-//! `outcomes` on Arrow arrays, and `text_dates` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
+//! `outcomes` on Arrow arrays, and `text_dates`, `text_numbers` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
 //! expression whose value is wanted, perhaps from both ends of an edge.
 //!
 //! ```
@@ -42,6 +42,7 @@ mod row_query;
 mod scalar;
 mod terms;
 mod text_dates;
+mod text_numbers;
 mod tokens;
 mod uuids;
 

@@ -11,6 +11,7 @@ use super::error::Error;
 use super::scalar::Operator;
 
 const MONTHS: &str = "january february march april may june july august september october november december";
+const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday";
 
 /// Whether `text` starts as a date in any usual order does, such as `2022-09-03`, `3.9.2022`, `9/3/22` or `Sep 3, 2022`.
 pub fn looks_like_date(text: &[u8]) -> bool {
@@ -26,31 +27,52 @@ fn may_be_a_day(text: &[u8]) -> bool {
     looks_like_date(text) && words(text).take(3).filter(is_possible).count() >= 2
 }
 
+/// The runs of digits and of letters in `text`, without a weekday before them or the endings of ordinals.
 fn words(text: &[u8]) -> impl Iterator<Item = &[u8]> {
-    text.split(|byte| !byte.is_ascii_alphanumeric()).filter(|word| !word.is_empty())
+    text.split(|byte| !byte.is_ascii_alphanumeric())
+        .flat_map(|word| word.chunk_by(|a, b| a.is_ascii_digit() == b.is_ascii_digit()))
+        .skip_while(|word| is_among(word, WEEKDAYS))
+        .filter(|word| !matches!(*word, b"st" | b"nd" | b"rd" | b"th"))
+}
+
+/// Whether `word` is one of some `names`, or three or more of its first letters.
+fn is_among(word: &[u8], names: &str) -> bool {
+    let starts =
+        |name: &str| name.as_bytes().get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+    word.len() >= 3 && word[0].is_ascii_alphabetic() && names.split(' ').any(starts)
 }
 
 fn is_in_words(text: &[u8]) -> bool {
-    let is_number = |word: &[u8]| word.iter().all(u8::is_ascii_digit);
-    let is_month = |word: &[u8]| {
-        let starts = |month: &str| {
-            month.as_bytes().get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word))
-        };
-        word.len() >= 3 && MONTHS.split(' ').any(starts)
-    };
-    let is_day = |word: &[u8]| word.len() <= 2 && is_number(word);
+    let has_digits =
+        |word: &[u8], counts: [usize; 2]| word[0].is_ascii_digit() && counts.contains(&word.len());
     let mut words = words(text);
-    let (Some(first), Some(second), Some(year)) = (words.next(), words.next(), words.next()) else {
-        return false;
-    };
-    year.len() == 4
-        && is_number(year)
-        && ((is_day(first) && is_month(second)) || (is_day(second) && is_month(first)))
+    match [words.next(), words.next(), words.next()] {
+        // In `Sep 3 10:00:00 2022` the hour passes for a year.
+        [Some(first), Some(second), Some(year)] => {
+            let is_day_and_month = |day, month| has_digits(day, [1, 2]) && is_among(month, MONTHS);
+            has_digits(year, [2, 4]) && (is_day_and_month(first, second) || is_day_and_month(second, first))
+        }
+        _ => false,
+    }
+}
+
+/// Whether `text` is a month before its year, such as `Sep-22` or `9/2022`. Those have no order by their letters.
+pub fn is_month(text: &[u8]) -> bool {
+    let Some(at) = text.iter().position(|byte| b" -/".contains(byte)) else { return false };
+    let (month, year) = (&text[..at], &text[at + 1..]);
+    let is_in_figures = matches!(month, [b'1'..=b'9'] | [b'0', b'1'..=b'9'] | [b'1', b'0'..=b'2'])
+        && matches!(year, [b'1', b'9', _, _] | [b'2', b'0', _, _]);
+    matches!(year.len(), 2 | 4)
+        && year.iter().all(u8::is_ascii_digit)
+        && (is_in_figures || is_among(month, MONTHS))
 }
 
 fn is_in_figures(text: &[u8]) -> bool {
     let digits = |text: &[u8]| text.iter().take_while(|byte| byte.is_ascii_digit()).count();
     let first = digits(text);
+    if first == 4 && text[first..].starts_with("年".as_bytes()) {
+        return true;
+    }
     let Some((&separator @ (b'-' | b'/' | b'.'), rest)) = text[first..].split_first() else { return false };
     // The month may be a name, as in `03-Sep-2022`.
     let letters = rest.iter().take_while(|byte| byte.is_ascii_alphabetic()).count();
@@ -59,7 +81,10 @@ fn is_in_figures(text: &[u8]) -> bool {
     let has_month = letters == 3 || matches!(second, 1..=2);
     match (first, digits(rest)) {
         (4, 1..=2) | (1..=2, 4) => has_month,
-        // With dots or dashes, three short numbers are as likely to be a version or a sort code.
+        // Three short numbers are as likely to be a sort code if they have dashes, or a version if they have dots and no padding.
+        (2, 2) if separator == b'.' && second == 2 => {
+            text[..2] <= b"31"[..] && text[3..5] <= b"12"[..] && rest.get(2) != Some(&b'.')
+        }
         (1..=2, 2) => letters == 3 || (has_month && separator == b'/'),
         _ => false,
     }

@@ -20,15 +20,31 @@ async function asJson(response) {
   return JSON.parse(text, /\d{16}/.test(text) ? keepIdsExact : undefined);
 }
 
+/** Gives up once nothing has come for as long as `patience`. */
 async function send(token, path, body, patience, read) {
+  const silence = new AbortController();
+  let timer;
+  const waitAnew = () => {
+    clearTimeout(timer);
+    timer = setTimeout(() => silence.abort(), patience);
+  };
+  const watched = new TransformStream({
+    transform(bytes, output) {
+      waitAnew();
+      output.enqueue(bytes);
+    },
+  });
   const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", "Idempotency-Key": freshKey() };
-  const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: AbortSignal.timeout(patience) };
+  const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: silence.signal };
   let response, answer;
   try {
+    waitAnew();
     response = await fetch(`v1/${path}`, { ...request, cache: "no-store" });
-    answer = await (response.ok ? read : asJson)(response);
+    answer = await (response.ok ? read : asJson)(new Response(response.body.pipeThrough(watched), { headers: response.headers }));
   } catch {
     throw { message: "The coordinator does not answer" };
+  } finally {
+    clearTimeout(timer);
   }
   if (!response.ok) throw answer;
   return answer;

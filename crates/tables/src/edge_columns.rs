@@ -9,7 +9,7 @@ use crate::survey::by_name;
 use crate::{Chunk, Chunks, Error};
 
 /// A row is held whole, and so is a piece of every column for each thread of a load.
-const MOST_COLUMNS: usize = 256;
+pub const MOST_COLUMNS: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct EdgeRows {

@@ -7,13 +7,14 @@ use phantom_format::columns::{Kind, decimal};
 use phantom_store::file::File;
 
 use crate::csv::headers;
+use crate::edge_columns::MOST_COLUMNS;
 use crate::listing::{self, Listed};
 use crate::logged::LoggedTable;
 use crate::partitions::{Partitions, Pruning};
 use crate::spec::TYPE;
 use crate::split::{Format, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found};
-use crate::surveys::{MOST_COLUMN_BYTES, Needs, columns_among, survey_table};
+use crate::surveys::{MOST_COLUMN_BYTES, Needs, survey_table};
 use crate::{Error, Input, MissingHeader, SpecTable, hidden};
 
 /// What has been found of one table.
@@ -49,21 +50,24 @@ impl<'a> Findings<'a> {
             findings.partitions = Partitions::of(&findings.table.paths, &listed.files, input)?;
             findings.logs = std::mem::take(&mut listed.tables);
         }
-        let survey_files = |all: &mut [Self], has_no_headers| {
+        let survey_files = |all: &mut [Self], has_no_headers, respelled: &[String]| {
             let Input { missing_header, ref text, undirected: is_undirected, .. } = *input;
-            let reading = Reading { ids: &[], missing_header, text, marks, has_no_headers, is_undirected };
+            let reading =
+                Reading { ids: &[], respelled, missing_header, text, marks, has_no_headers, is_undirected };
             let mut room = MOST_COLUMN_BYTES;
             all.iter_mut().for_each(|findings| findings.surveys = Vec::new());
             all.iter_mut()
                 .zip(&listings)
                 .try_for_each(|(it, listed)| it.survey_files(input, listed, &reading, &mut room))
         };
-        survey_files(&mut all, false)?;
+        survey_files(&mut all, false, &[])?;
         let lacks_header =
             |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if !dialect.has_header);
         if input.text.header == Some(false) && !all.iter().flat_map(|it| &it.surveys).any(lacks_header) {
             // The flag is for no other file, so it is for those whose first lines name the ids.
-            survey_files(&mut all, true)?;
+            survey_files(&mut all, true, &[])?;
+        } else if let respelled @ [_, ..] = &only_in_other_capitals(input, &all)[..] {
+            survey_files(&mut all, false, respelled)?;
         }
         all.iter_mut().try_for_each(|findings| findings.survey_logs(input))?;
         let shows_escapes =
@@ -151,7 +155,8 @@ impl<'a> Findings<'a> {
         reading: &Reading,
         room: &mut usize,
     ) -> Result<(), Error> {
-        let reading = Reading { ids: &self.ids, ..*reading };
+        let respelled = if self.table.has_edges() { reading.respelled } else { &[] };
+        let reading = Reading { ids: &self.ids, respelled, ..*reading };
         let is_read = self.is_read(input);
         let needs = Needs {
             is_read: &is_read,
@@ -162,15 +167,13 @@ impl<'a> Findings<'a> {
         let hidden = self.partitions.not_ruled_out(&listed.passed_over, self.filter.as_ref());
         hidden::refuse_rows(&hidden, &listed.files, &reading, &self.partitions.folders)?;
         let before = *room;
-        let survey = |kept: &[File]| {
-            *room = before;
-            let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
-            self.has_found_header = has_found_header;
-            Ok(surveys)
-        };
-        let owned = |files: &[File], names: &[&str]| columns_among(files, names, &reading);
         (self.surveys, self.pruning) =
-            self.partitions.survey(listed, self.filter.as_ref(), &is_read, survey, owned)?;
+            self.partitions.survey(listed, self.filter.as_ref(), &is_read, |kept| {
+                *room = before;
+                let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
+                self.has_found_header = has_found_header;
+                Ok(surveys)
+            })?;
         Ok(())
     }
 
@@ -185,6 +188,19 @@ impl<'a> Findings<'a> {
         }
         Ok(())
     }
+}
+
+/// The edge columns that an `input` keeps or filters by, and that its `tables` have only in other capitals.
+fn only_in_other_capitals(input: &Input, tables: &[Findings]) -> Vec<String> {
+    let of_edges = || tables.iter().filter(|it| it.table.has_edges());
+    let in_logs = of_edges().flat_map(|it| &it.logs).flat_map(LoggedTable::names);
+    let known = of_edges().flat_map(Findings::offered).map(|(_, found)| &found.name).chain(in_logs);
+    let known = BTreeSet::from_iter(known.map(String::as_str));
+    let filtered = of_edges().flat_map(|it| &it.filter).flat_map(Filter::columns);
+    let asked = BTreeSet::from_iter(filtered.chain(input.edge_columns.iter().map(String::as_str)));
+    let unasked = BTreeSet::from_iter(known.difference(&asked).map(|name| name.to_ascii_lowercase()));
+    let respelled = asked.difference(&known).filter(|name| unasked.contains(&name.to_ascii_lowercase()));
+    respelled.take(MOST_COLUMNS).map(|&name| name.to_owned()).collect()
 }
 
 /// The columns that every file must have. A filter that asks whether one is NULL says what becomes of a file that lacks it.

@@ -1,7 +1,7 @@
 //! Rules a table's files out by the values that their [`Folders`] give them.
 //!
 //! A file that has a column of its own by that name keeps it. Otherwise its folder's value stands in every row. So a filter can
-//! rule files out by a column that no file has. Only the names of their columns are read, to make sure of that.
+//! rule files out before they are opened, unless some that it keeps turn out to have such a column.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -41,25 +41,16 @@ impl Partitions {
     }
 
     /// Surveys those of the `files` of which `filter` may keep a row, or the first if it can keep none, since the table still
-    /// needs its columns. The folders' columns are added to the surveys. `owned` says which of some columns any of the other
-    /// files has itself.
+    /// needs its columns. The folders' columns are added to the surveys.
     pub fn survey(
         &self,
         Listed { files, emptied, spellings, .. }: &Listed,
         filter: Option<&Filter>,
         is_read: impl Fn(&str) -> bool,
         mut survey: impl FnMut(&[File]) -> Result<Vec<Survey>, Error>,
-        owned: impl FnOnce(&[File], &[&str]) -> Result<BTreeSet<String>, Error>,
     ) -> Result<(Vec<Survey>, Pruning), Error> {
         let files = without(files, &self.idle_spellings(spellings));
         let mut only_in_folders = self.fields.clone();
-        let passing = self.not_ruled_out(&files, filter);
-        if passing.len() < files.len() {
-            let ruled_out = without(&files, &passing.iter().map(|file| &file.path).collect());
-            let owned = owned(&ruled_out, &Vec::from_iter(self.fields.iter().map(|field| &*field.name)))?;
-            only_in_folders.retain(|field| !owned.contains(&field.name));
-        }
-        drop(passing);
         let mut kept = self.candidates(&files, filter, &only_in_folders);
         if kept.is_empty() {
             kept = Vec::from_iter(files.iter().find(|file| file.len > 0).cloned()).into();
@@ -70,10 +61,8 @@ impl Partitions {
             only_in_folders.retain(|field| found(&surveys, &field.name).next().is_none());
             let more = self.candidates(&files, filter, &only_in_folders);
             if more.is_empty() || more == kept {
-                let is_added = |field: &&Field| found(&surveys, &field.name).next().is_none();
-                let added = Vec::from_iter(self.fields.iter().filter(is_added).cloned());
-                let in_folders = added.iter().map(|field| field.name.clone()).collect();
-                added.into_iter().for_each(|field| self.add_column(field, &mut surveys));
+                let in_folders = only_in_folders.iter().map(|field| field.name.clone()).collect();
+                only_in_folders.into_iter().for_each(|field| self.add_column(field, &mut surveys));
                 return Ok((surveys, Pruning { is_pruned: kept.len() < files.len(), in_folders }));
             }
             kept = more;

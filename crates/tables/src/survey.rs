@@ -55,6 +55,8 @@ impl Weight {
 /// What the surveys of one table's files share.
 pub struct Reading<'a> {
     pub ids: &'a [IdColumn<'a>],
+    /// The edge columns that are asked for, and that a header may have in other capitals since no file spells them so.
+    pub respelled: &'a [String],
     pub missing_header: Option<MissingHeader>,
     pub text: &'a TextOptions,
     pub marks: Marks,
@@ -71,6 +73,7 @@ pub struct Found {
 }
 
 /// What is known of a column's kind.
+#[derive(PartialEq)]
 pub enum Evidence {
     /// The file says so.
     Declared(Kind),

@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{BuildHasher, RandomState};
-use std::mem::discriminant;
 use std::sync::Arc;
 
 use crate::folders::Folders;
@@ -53,8 +52,8 @@ pub fn survey_table(
     let mut folded = Folded::default();
     let mut lacking = None;
     let mut id_places = BTreeMap::new();
-    for files in files.chunks(SURVEY_THREADS) {
-        for (file, outcome) in files.iter().zip(survey_each(files, reading, sample_bytes)?) {
+    for some in files.chunks(SURVEY_THREADS) {
+        for (file, outcome) in some.iter().zip(survey_each(some, reading, sample_bytes)?) {
             let Some(mut survey) = outcome? else { continue };
             for (place, name) in std::mem::take(&mut survey.id_names).into_iter().enumerate() {
                 let (its_place, first) =
@@ -135,23 +134,6 @@ fn survey_each(
     };
     let outcomes = files.iter().zip(at_once(SURVEY_THREADS, files, survey_if_light)?);
     Ok(outcomes.map(move |(file, outcome)| outcome.unwrap_or_else(|| survey(file, &Weight::any()))))
-}
-
-/// Those of some `names` that are columns in any of these `files`, which their folders rule out. Such a file need not be sound.
-pub fn columns_among(files: &[File], names: &[&str], reading: &Reading) -> Result<BTreeSet<String>, Error> {
-    let mut owned = BTreeSet::new();
-    for files in files.chunks(SURVEY_THREADS) {
-        for outcome in survey_each(files, reading, |_| HEADER_SAMPLE_BYTES)? {
-            let survey =
-                outcome.or_else(|error| if error.outage().is_some() { Err(error) } else { Ok(None) })?;
-            let own = survey.into_iter().flat_map(|survey| survey.columns).map(|column| column.name);
-            owned.extend(own.filter(|name| names.contains(&name.as_str())));
-        }
-        if owned.len() == names.len() {
-            break;
-        }
-    }
-    Ok(owned)
 }
 
 fn is_parquet(file: &File) -> Result<bool, Error> {
@@ -272,9 +254,8 @@ impl Found {
     fn is_like(&self, other: &Self) -> bool {
         self.name == other.name
             && match (&self.kind, &other.kind) {
-                (Evidence::Declared(mine), Evidence::Declared(theirs)) => mine == theirs,
-                (Evidence::Duration(mine), Evidence::Duration(theirs)) => mine == theirs,
-                (mine, theirs) => discriminant(mine) == discriminant(theirs),
+                (Evidence::Sampled(_), Evidence::Sampled(_)) => true,
+                (mine, theirs) => mine == theirs,
             }
     }
 

@@ -52,7 +52,8 @@ impl Cluster {
                 self.tables.snapshots.note_repeat(id, user, &mut self.cx);
                 self.note_outcome(request.ticket.as_ref(), Ok(id.0.to_string()));
                 self.stamp();
-                Ok(Some(snapshots::graph(self.view(), &self.tables.snapshots[id], user)))
+                let graph = snapshots::graph(self.view(), &self.tables.snapshots[id], user);
+                Ok(Some(Graph { warnings: planned.source.warnings().to_vec(), ..graph }))
             }
         }
     }

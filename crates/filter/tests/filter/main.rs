@@ -1,5 +1,6 @@
 //! Filters select what SQL would, and hostile ones are refused.
 
+mod formats;
 mod growth;
 
 use phantom_filter::{Error, Filter};

@@ -4,7 +4,7 @@ use super::records::excerpt;
 use super::value::may_be_thousands;
 
 /// What the sampled fields of a column show of that.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Floats {
     /// The first number whose point may part thousands.
     thousands: Option<Box<str>>,

@@ -178,6 +178,11 @@ pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> 
     if let Some(places) = in_other_capitals(&header, ids) {
         places.into_iter().zip(ids).for_each(|(place, id)| id.name.clone_into(&mut header[place]));
     }
+    for name in reading.respelled {
+        if let Some(place) = only_place(&header, name) {
+            name.clone_into(&mut header[place]);
+        }
+    }
     if ids.iter().all(|id| id.name == id.flag && !header.iter().any(|name| name == id.name)) {
         let (first, others) = samples.split_at(ids.len());
         let is_rival = |other: &Sample| {
@@ -199,11 +204,12 @@ pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> 
 
 /// Where a `header` has the ids if capitals are ignored, provided that it has each once.
 fn in_other_capitals(header: &[String], ids: &[IdColumn]) -> Option<Vec<usize>> {
-    let place = |id: &IdColumn| {
-        let mut places = (0..header.len()).filter(|&place| header[place].eq_ignore_ascii_case(id.name));
-        places.next().filter(|_| places.next().is_none())
-    };
-    ids.iter().map(place).collect()
+    ids.iter().map(|id| only_place(header, id.name)).collect()
+}
+
+fn only_place(header: &[String], name: &str) -> Option<usize> {
+    let mut places = (0..header.len()).filter(|&place| header[place].eq_ignore_ascii_case(name));
+    places.next().filter(|_| places.next().is_none())
 }
 
 /// Where a `header` has the two ends of an edge, if it calls both after the vertices' id, as LDBC's `Person.id|Person.id` does.

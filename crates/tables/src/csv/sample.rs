@@ -11,7 +11,7 @@ use super::value::{
 use crate::IdKind;
 
 /// What the sampled fields of a column looked like.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Sample {
     kind: Option<Kind>,
     /// How many were numbers.

@@ -108,3 +108,18 @@ fn a_filter_is_not_widened_by_another_table_or_by_an_empty_part() {
         );
     }
 }
+
+#[test]
+fn a_header_may_have_the_edge_columns_that_are_asked_for_in_other_capitals() {
+    let load = |header: &str| {
+        let files = Files::new(&[("e", format!("{header}\n1,2,5,7\n3,4,6,8").as_bytes())]);
+        rows(&Input {
+            edge_columns: vec!["amount".into()],
+            edge_filter: Some("fee > 7".into()),
+            ..files.input()
+        })
+    };
+    assert_eq!(load("SRC,DST,Amount,FEE").unwrap(), load("src,dst,amount,fee").unwrap());
+    let files = Files::new(&[("e", b"src,dst,AMOUNT,Amount\n1,2,3,4")]);
+    assert_refused(&Input { edge_columns: vec!["amount".into()], ..files.input() }, "no column `amount`");
+}

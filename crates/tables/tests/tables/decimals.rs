@@ -137,3 +137,23 @@ proptest! {
         prop_assert_eq!(kept(files.input(), &format!("x IN ({literal})")), those(Ordering::Equal));
     }
 }
+
+#[test]
+fn a_columns_precision_holds_that_of_every_file() {
+    let file = |first, precision, scale| table(first, vec![("x", decimals(&[1], precision, scale))]);
+    let files = Files::new(&[("e/a", &file(0, 9, 2)), ("e/b", &file(1, 18, 4)), ("e/c", &file(2, 18, 1))]);
+    let plan = Input { edge_columns: vec!["x".into()], ..files.input() }.plan().unwrap();
+    assert_eq!(plan.edge_fields[0].precision, Some([21, 4]));
+}
+
+#[test]
+fn an_empty_part_of_doubles_counts_for_nothing_wherever_it_comes() {
+    let part = table(0, vec![("x", decimals(&[1], 9, 1))]);
+    let empty = table(0, vec![("x", Arc::new(Float64Array::from(Vec::<f64>::new())))]);
+    for count in [15, 16, 17, 32] {
+        let names = Vec::from_iter((0..count).map(|number| format!("e/{number:02}")));
+        let parts = names.iter().map(|name| (name.as_str(), &part[..]));
+        let files = Files::new(&Vec::from_iter(parts.chain([("e/last", &empty[..])])));
+        assert_eq!(kept(files.input(), "x + 0.2 = 0.3").len(), count);
+    }
+}

@@ -1,11 +1,11 @@
-//! Folders such as `day=1` give columns, and a filter on those rules files out unread.
+//! Folders such as `day=1` give columns, and a filter on those rules files out unopened.
 
 use phantom_format::columns::Kind;
 use phantom_tables::{Input, MissingHeader};
 
 use crate::{Files, assert_refused, assert_settled, rows};
 
-/// No reader takes this, so a load that needs its rows fails.
+/// No reader takes this, so a load that opens it fails.
 const TORN: &[u8] = b"PAR1 torn";
 
 fn filtered(files: &Files, filter: &str) -> Input {
@@ -45,7 +45,7 @@ fn a_partition_that_is_named_keeps_its_column_and_other_folders_above_give_none(
 }
 
 #[test]
-fn a_file_that_the_filter_rules_out_need_not_be_sound() {
+fn a_file_that_the_filter_rules_out_is_not_opened() {
     let files = Files::new(&[
         ("e/day=2026-02-28/a.parquet", TORN),
         ("e/day=2026-03-01/a.csv", b"src,dst,amount\n1,0,5\n2,0,50"),
@@ -90,19 +90,6 @@ fn a_column_of_the_file_itself_goes_before_its_folders() {
     ]);
     assert_eq!(rows(&filtered(&files, "day = 2")).unwrap(), ["1 0", "4 0", "5 0"]);
     assert_eq!(rows(&filtered(&files, "day IS NULL")).unwrap(), ["2 0"]);
-}
-
-#[test]
-fn its_own_column_counts_though_no_file_has_one_whose_folder_passes() {
-    let files = Files::new(&[
-        ("e/bank=1/day=1/a.csv", b"src,dst\n1,0"),
-        ("e/bank=1/day=1/b.csv", b"src,dst,day\n2,0,2\n3,0,1"),
-        ("e/bank=1/day=2/a.csv", b"src,dst\n4,0"),
-        ("e/bank=2/day=1/a.csv", b"src,dst\n5,0"),
-        ("e/bank=2/day=2/a.csv", b"src,dst\n6,0"),
-    ]);
-    assert_eq!(rows(&filtered(&files, "day = 2")).unwrap(), ["2 0", "4 0", "6 0"]);
-    assert_eq!(rows(&filtered(&files, "day = 2 AND bank = 2")).unwrap(), ["6 0"]);
 }
 
 #[test]

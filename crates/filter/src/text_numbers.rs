@@ -1,0 +1,80 @@
+//! Stops a filter from ordering formatted numbers letter by letter where that gives another answer than their sizes.
+//!
+//! A column of `$900` and `$1,200`, of `9,5` and `10,2`, or of `9:05` and `10:00` is text, in which each first one is the greater.
+//! Two plain numbers are left alone: they are text only because they are codes, or because their file or their user says so.
+
+use super::error::Error;
+use super::scalar::Operator;
+
+/// What may stand around the digits, and what between their thousands.
+const MINUSES: [char; 4] = ['-', '−', '–', '('];
+const OTHER_MARKS: &str = ")+$€£¥₹% \u{a0}\u{202f}";
+const SPACERS: &str = "'’ \u{a0}\u{202f}";
+
+/// What a text may mean as a number.
+#[derive(Clone, Copy)]
+pub struct Sizes {
+    /// With a decimal point, with a decimal comma, and as the seconds of a time of day.
+    readings: [Option<f64>; 3],
+    is_plain: bool,
+}
+
+impl Sizes {
+    /// There are none unless `text` is a number in some format.
+    pub fn of(text: &[u8]) -> Option<Self> {
+        let text = str::from_utf8(text).ok()?;
+        let is_mark = |mark| MINUSES.contains(&mark) || OTHER_MARKS.contains(mark);
+        let digits =
+            Some(text.trim_matches(is_mark)).filter(|it| it.starts_with(|c: char| c.is_ascii_digit()))?;
+        let sign = if text.contains(MINUSES) { -1.0 } else { 1.0 };
+        let readings = [amount(digits, '.', ','), amount(digits, ',', '.'), seconds(digits)];
+        let readings = readings.map(|size| Some(sign * size?));
+        readings.iter().any(Option::is_some).then(|| Self { readings, is_plain: text.parse::<f64>().is_ok() })
+    }
+
+    /// Checks that `value operator other` has the same outcome by letters as by size, where these are the sizes of `other`.
+    pub fn check(self, column: &str, value: &[u8], operator: Operator, other: &[u8]) -> Result<(), Error> {
+        let Some(own) = Self::of(value).filter(|own| !(own.is_plain && self.is_plain)) else { return Ok(()) };
+        let mut orders = own.readings.into_iter().zip(self.readings).filter_map(|(a, b)| a?.partial_cmp(&b?));
+        if orders.all(|order| operator.accepts(order) == operator.accepts(value.cmp(other))) {
+            return Ok(());
+        }
+        let [value, other] = [value, other].map(String::from_utf8_lossy);
+        Err(Error(format!(
+            "`{column}` is text, and comparing '{value:.60}' with '{other:.60}' letter by letter could give a wrong answer; \
+             write numbers as plainly as -1234.5, and times of day as 09:05 or 21:05"
+        )))
+    }
+}
+
+/// The number that `text` spells with this decimal `point`, if `separator` or a space may part its thousands.
+fn amount(text: &str, point: char, separator: char) -> Option<f64> {
+    let (whole, fraction) = text.split_once(point).unwrap_or((text, "0"));
+    let groups = Vec::from_iter(whole.split(|mark| mark == separator || SPACERS.contains(mark)));
+    let has_thousands = groups.len() == 1 || (groups.last()?.len() == 3 && !whole.starts_with('0'));
+    let is_number = has_thousands && groups.iter().copied().chain([fraction]).all(is_digits);
+    is_number.then(|| format!("{}.{fraction}", groups.concat()).parse().ok())?
+}
+
+/// Those of a time such as `9:05`, `21:05:30.5` or `9:05 PM`.
+fn seconds(text: &str) -> Option<f64> {
+    let clock = text.trim_end_matches(|letter| "AaPpMm \u{202f}".contains(letter));
+    let (hours, rest) = clock.split_once(':')?;
+    let (minutes, seconds) = rest.split_once(':').unwrap_or((rest, "0"));
+    let hours: u32 = hours.parse().ok().filter(|_| minutes.len() == 2)?;
+    let hours = match text[clock.len()..].trim().to_ascii_lowercase().as_str() {
+        "" => hours,
+        "am" => hours % 12,
+        "pm" => hours % 12 + 12,
+        _ => return None,
+    };
+    Some(
+        f64::from(hours) * 3600.0
+            + f64::from(minutes.parse::<u8>().ok()?) * 60.0
+            + seconds.parse::<f64>().ok()?,
+    )
+}
+
+fn is_digits(text: &str) -> bool {
+    !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
+}

@@ -1,0 +1,60 @@
+//! Numbers and dates that are text because of their format are not put in a wrong order.
+
+use phantom_filter::{Error, Filter};
+use phantom_format::columns::{Column, Field, Kind};
+
+/// Whether `less` comes before `more`, as a literal and as another column.
+fn orders(less: &str, more: &str) -> [Result<bool, Error>; 2] {
+    let columns = [Column::texts([less]), Column::texts([more])];
+    let fields = ["a", "b"].map(|name| Field::new(name, Kind::Text));
+    [format!("a < '{more}'"), "a < b".to_owned()].map(|text| {
+        let predicate = Filter::parse(&text)?.bind(&fields)?;
+        Ok(predicate.select(1, |name| &columns[usize::from(name == "b")])?.count() == 1)
+    })
+}
+
+#[test]
+fn an_order_that_letters_would_reverse_fails() {
+    for (less, more) in [
+        ("$900", "$1,200.00"),
+        ("900", "1,200"),
+        ("9,5", "10,2"),
+        ("999,00 €", "1.200,00 €"),
+        ("900", "1 200"),
+        ("9%", "10%"),
+        ("(2.00)", "(1.00)"),
+        ("9:05", "10:00"),
+        ("11:00 AM", "01:00 PM"),
+        ("31.08.22", "01.09.22"),
+        ("31 Aug 22", "1 Sep 22"),
+        ("31AUG2022", "01SEP2022"),
+        ("31st August 2022", "1st September 2022"),
+        ("Wednesday, August 31, 2022", "Thursday, September 1, 2022"),
+        ("Wed, 31 Aug 2022 10:00:00 GMT", "Thu, 01 Sep 2022 10:00:00 GMT"),
+        ("Wed Aug 31 10:00:00 2022", "Thu Sep  1 10:00:00 2022"),
+        ("2022年9月3日", "2022年10月1日"),
+        ("Sep-22", "Oct-22"),
+        ("12/2021", "01/2022"),
+    ] {
+        for outcome in orders(less, more) {
+            assert!(outcome.expect_err(less).to_string().contains("letter by letter"), "{less}");
+        }
+    }
+}
+
+#[test]
+fn codes_keep_the_order_of_their_letters_and_so_do_numbers_that_agree_with_it() {
+    for (less, more) in [
+        ("10", "9"),
+        ("02134", "100"),
+        ("+15550100", "+4420"),
+        ("1.10.0", "1.9.0"),
+        ("10.10.10.1", "10.11.10.1"),
+        ("20-10-05", "30-01-01"),
+        ("MAR12", "MAY10"),
+        ("$100", "$900"),
+        ("09:05", "10:00"),
+    ] {
+        assert_eq!(orders(less, more), [Ok(true), Ok(true)], "{less}");
+    }
+}
