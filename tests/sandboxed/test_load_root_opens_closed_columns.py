@@ -1,4 +1,4 @@
-"""A user loads the operator's input from a load root before the operator does, though one of its columns is closed to her."""
+"""A user loads input from a load root before the operator does, though a column of it is closed to her."""
 
 import pytest
 
