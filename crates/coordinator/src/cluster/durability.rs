@@ -61,6 +61,16 @@ impl Cluster {
             .for_each(|run| self.store_again(run));
     }
 
+    /// A blank catalogue calls no node ready while it may have taken the place of one that lists data.
+    pub(super) fn announce_readiness(&mut self) {
+        let may_be_lost = self.history.may_yet_hear_strangers(&self.tables.root, self.cx.now());
+        if !may_be_lost && self.check_not_lost().is_ok() {
+            let Self { members, replication, cx, .. } = self;
+            let is_missing = || replication.is_anything_missing();
+            members.announce_readiness(|members| replication.is_rebuilding(members), is_missing, cx);
+        }
+    }
+
     /// What must be repaired before the attempts that are running can commit.
     pub(super) fn awaited_objects(&self) -> BTreeSet<Object> {
         self.runs.attempts().flat_map(|attempt| self.unmet_needs(attempt)).collect()

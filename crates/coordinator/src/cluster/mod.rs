@@ -261,7 +261,7 @@ impl Cluster {
         self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
-        self.members.announce_readiness(|members| self.replication.is_rebuilding(members), &mut self.cx);
+        self.announce_readiness();
         self.drop_vacated_layouts();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();

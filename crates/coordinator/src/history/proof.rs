@@ -149,7 +149,7 @@ impl History {
 
     /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and the nodes of its
     /// machine or its rack may have been lost with it.
-    pub(super) fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
+    pub fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
         self.is_founding
             || (root.milestones().first_use.is_none()
                 && self.own_machines() < self.setting.copies

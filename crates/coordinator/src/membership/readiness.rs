@@ -7,16 +7,26 @@ use crate::context::Context;
 use crate::tables::records::Record;
 
 impl Membership {
-    /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something.
-    pub fn announce_readiness(&mut self, is_rebuilding: impl FnOnce(&Self) -> bool, cx: &mut Context) {
+    /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something. One that has come back
+    /// blank also waits for the holders of what `is_missing`, since repair must go on when they return.
+    pub fn announce_readiness(
+        &mut self,
+        is_rebuilding: impl FnOnce(&Self) -> bool,
+        is_missing: impl FnOnce() -> bool,
+        cx: &mut Context,
+    ) {
         if self.roster.iter().filter_map(|(_, node)| node.session.as_ref()).all(|session| session.is_ready) {
             return;
         }
         let lacks_machines = self.too_few_machines().is_some() || self.doubt_about_catalogue.is_some();
         let is_whole = self.is_assembled && !lacks_machines && !is_rebuilding(self);
+        let awaits_holders = (self.expects_copies() || !self.awaited_nodes().is_empty()) && is_missing();
         for (_, node) in self.roster.iter_mut() {
             // A node that has its data must not hold up the start of those that the cluster waits for.
-            let is_ready = is_whole || node.is_spot() || (lacks_machines && !node.record.awaits_repair);
+            let is_ready = match node.record.awaits_repair {
+                true => is_whole && !awaits_holders,
+                false => is_whole || node.is_spot() || lacks_machines,
+            };
             if let Some(session) = node.session.as_mut().filter(|session| is_ready && !session.is_ready) {
                 session.is_ready = true;
                 cx.send(session.id, Order::Ready);

@@ -188,14 +188,13 @@ impl Replication {
             && distinct.all(|entry| entry.arrangement.is_spread(members))
     }
 
-    /// Whether some shard of a snapshot or an output lacks a copy, and has one that is whole or may return.
+    /// Whether some shard of a snapshot or an output has a whole copy, and lacks the other.
     pub fn is_rebuilding(&self, members: &Membership) -> bool {
-        let may_return = members.expects_copies() || !members.awaited_nodes().is_empty();
         let mut seen = BTreeSet::new();
         let distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
         distinct
             .flat_map(|entry| entry.arrangement.whole())
-            .any(|nodes| if nodes.is_empty() { may_return } else { !members.are_spread(&nodes) })
+            .any(|nodes| !nodes.is_empty() && !members.are_spread(&nodes))
             || self.unlisted.is_rebuilding()
     }
 

@@ -265,3 +265,24 @@ fn a_blank_node_is_not_ready_while_the_holder_of_what_it_lacks_is_away() {
         rig.start(PARTNERS_FIRST[1]);
     });
 }
+
+#[test]
+fn a_node_that_has_its_data_does_not_wait_to_be_ready_for_holders_that_have_yet_to_start() {
+    let mut rig = Rig::new(4, None);
+    PARTNERS_FIRST[..3].iter().for_each(|&node| {
+        rig.kill(node);
+        rig.held_repairs = Some(Vec::new());
+        rig.wait(30);
+    });
+    rig.ready.clear();
+    rig.held_repairs = None;
+    rig.kill(PARTNERS_FIRST[3]);
+    PARTNERS_FIRST[2..].iter().for_each(|&node| rig.start(node));
+    rig.wait(100);
+    rig.kill(PARTNERS_FIRST[2]);
+    rig.ready.clear();
+    rig.start(PARTNERS_FIRST[2]);
+    rig.wait(30);
+    assert!(rig.cluster.replication.is_anything_missing());
+    assert_eq!(rig.ready, [PARTNERS_FIRST[2]]);
+}

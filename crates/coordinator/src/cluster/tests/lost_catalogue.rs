@@ -321,3 +321,20 @@ fn two_old_disks_and_a_dead_machine_look_as_if_nothing_had_been_written() {
     });
     assert_eq!(greetings[0], greetings[1]);
 }
+
+#[test]
+fn a_node_that_is_blank_beside_a_blank_catalogue_is_ready_only_if_no_older_one_calls() {
+    for is_replacement in [false, true] {
+        let mut rig = Rig::new(5, None);
+        rig.cut_power(Contents::new(), 1, Config { seed: 2, started_at: IN_2027, ..config() });
+        rig.ready.clear();
+        rig.start_with_empty_disk(0);
+        for _ in 0..15 {
+            rig.wait(1);
+            if is_replacement {
+                rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+            }
+        }
+        assert_eq!(rig.ready.is_empty(), is_replacement);
+    }
+}
