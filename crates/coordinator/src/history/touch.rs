@@ -40,8 +40,7 @@ pub struct Touch {
 
 impl Touch {
     pub fn new(contents: &Contents) -> Self {
-        let last_address =
-            contents.get(ADDRESS).and_then(|text| str::from_utf8(text).ok()).map(Address::from);
+        let last_address = contents.get(ADDRESS).and_then(|text| serde_json::from_slice(text).ok());
         Self { last_address, ..Self::default() }
     }
 
@@ -88,7 +87,7 @@ impl History {
 
     pub(super) fn record_address(&self, cx: &mut Context) {
         if !self.is_shared && self.touch.last_address.as_ref() != Some(&self.setting.address) {
-            cx.write(Change::Put(ADDRESS.into(), self.setting.address.to_string().into()));
+            cx.write(Change::Put(ADDRESS.into(), serde_json::json!(self.setting.address).to_string().into()));
         }
     }
 
