@@ -3,7 +3,6 @@
 //! A command may be refused for what is away. But no job loses its result unless it is removed, and whatever can be read is right.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_api::ErrorKind::{Busy, Conflict, Lost};
@@ -22,8 +21,6 @@ use crate::client::Client;
 use crate::scenario::pick;
 
 const MOST_JOBS: usize = 14;
-/// An export that cannot run may be given up when its client has not asked for so long.
-const ABANDONED: Duration = Duration::from_secs(60);
 /// The vertex column that results are read with.
 const COLUMN: &str = "risk";
 
@@ -34,8 +31,6 @@ pub struct Errands {
     /// The first is used by the second.
     batch: [Job; 3],
     export: Option<(ExportRequest, TempDir)>,
-    /// When the last call about it began that has been answered.
-    export_asked_at: Duration,
     /// Jobs may then fail, and a snapshot may be replaced.
     has_given_up: bool,
     may_give_up: bool,
@@ -60,7 +55,6 @@ impl Errands {
             spec,
             batch,
             export: None,
-            export_asked_at: Duration::ZERO,
             has_given_up: false,
             may_give_up,
             cancelled: BTreeSet::new(),
@@ -162,7 +156,6 @@ impl Errands {
     fn follow_export(&mut self) -> Result<()> {
         let Some((request, folder)) = self.export.take() else { return Ok(()) };
         let workload = &mut self.workload;
-        let last_asked_at = std::mem::replace(&mut self.export_asked_at, workload.client.world.now());
         match call!(workload.export(request; GLANCE)).context("exporting")? {
             Ok(Export::Running { .. }) => self.export = Some((request, folder)),
             Ok(Export::Done) => {
@@ -171,13 +164,8 @@ impl Errands {
                 self.count("exports checked");
             }
             Err(error) => {
-                let was_abandoned = error.message.starts_with("the export was given up")
-                    && workload.client.world.now() > last_asked_at + ABANDONED;
                 // A job that is being rerun is refused as one that has not ended.
-                ensure!(
-                    matches!(error.kind, Lost | Conflict) || was_abandoned,
-                    "the export failed: {error:?}"
-                );
+                ensure!(matches!(error.kind, Lost | Conflict), "the export failed: {error:?}");
                 self.count("exports refused");
             }
         }
@@ -270,7 +258,6 @@ impl Errands {
             let folder = tempfile::tempdir()?;
             let to = folder.path().display().to_string();
             let key = self.workload.key();
-            self.export_asked_at = self.workload.client.world.now();
             self.export = Some((ExportRequest { key, jobs: vec![job.id], to, ..Default::default() }, folder));
         }
         Ok(())
