@@ -15,5 +15,6 @@ The full disk of `sitting_out.rs` refused one write and took all later ones, so 
 
 **Cost.** While a whole rack has broken disks or links, commits try it first and then store again. A load copies to a quarantined rack at its end, and the jobs that had begun on it start again.
 A commit can still be in one rack during a rest. That is a few seconds, or about as long as some work has been set back by that rack without committing.
+Repair reports a fault at the end of its task, so on long links a rest may begin some seconds after the disk is sound. The first form of the simulation's scenario met that, and also gave repair only 6 s. It now waits for repair.
 
 **Attempt to break it.** None yet by anyone else.

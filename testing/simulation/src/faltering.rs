@@ -17,11 +17,10 @@ use crate::scenario::{final_tally, job_pools, pick};
 use crate::workload::Workload;
 use crate::world::{Shape, Site, World};
 
-/// A rack that has been sound for so long must get its copies.
-const RECOVERY: Duration = Duration::from_secs(6);
+const SECOND: Duration = Duration::from_secs(1);
 
 /// The rack restarts again and again, or its disks refuse to store, through a batch and in half the seeds its load too.
-/// The next batch must be in both racks.
+/// Once repair has caught up, which need not wait for the end of the quarantine, the next batch must be in both racks.
 pub fn faltering_rack(seed: u64) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let sound = random.random_range(2..=3);
@@ -39,9 +38,9 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
     let world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
-    workload.client.wait(RECOVERY)?;
+    workload.client.wait(6 * SECOND)?;
     workload.is_loaded(Duration::ZERO)?;
-    while seed.is_multiple_of(2) && !workload.is_loaded(Duration::from_secs(1))? {}
+    while seed.is_multiple_of(2) && !workload.is_loaded(SECOND)? {}
     for _ in 0..3 {
         let fault = pick(random, [None, None, Some(Fault::Full), Some(Fault::ReadOnly)]);
         let client = &mut workload.client;
@@ -56,8 +55,11 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
         let client = &mut workload.client;
         client.adversary = Box::new(Calm);
         rack.iter().for_each(|&node| _ = client.world.disks[node].set_fault(None));
-        client.wait(RECOVERY)?;
-        client.world.must_span_racks = true;
+        client.wait(6 * SECOND)?;
+        while workload.status()?.under_replicated > 0 {
+            workload.client.wait(SECOND)?;
+        }
+        workload.client.world.must_span_racks = true;
         run_batch(&mut workload, random)?;
         let left_out = workload.status()?.nodes.iter().filter(|node| node.left_out.is_some()).count();
         workload

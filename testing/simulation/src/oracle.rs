@@ -19,6 +19,10 @@ use tracing::subscriber::{DefaultGuard, NoSubscriber};
 use crate::network::HostId;
 use crate::world::{Site, World};
 
+/// Seeds of [`MemoryDisk::after_power_loss`], by what they keep of the changes that were not synced.
+const KEEPS_NOTHING: u64 = 0;
+const KEEPS_NAMES: u64 = 1;
+
 pub struct Oracle {
     graph: Graph,
     /// The jobs that others may use, by name. Their answers must be exact.
@@ -107,7 +111,13 @@ impl Oracle {
             BTreeMap::from_iter(self.blobs.values().flatten()).into_iter(),
             &[],
             damaged_machine,
+            KEEPS_NOTHING,
         )
+    }
+
+    /// The same with no machine excused, and without the files that a power failure would bring back after their deletion.
+    pub fn check_present_files(&self, world: &World) -> Result<()> {
+        check_blobs(world, self.blobs.values().flatten(), &[], None, KEEPS_NAMES)
     }
 
     /// Checks that a result which has just been acknowledged does not depend on the nodes that are `absent`.
@@ -118,7 +128,7 @@ impl Oracle {
         absent: &[HostId],
         damaged_machine: Option<usize>,
     ) -> Result<()> {
-        check_blobs(world, self.blobs[&id].iter(), absent, damaged_machine)
+        check_blobs(world, self.blobs[&id].iter(), absent, damaged_machine, KEEPS_NOTHING)
     }
 }
 
@@ -127,9 +137,11 @@ fn check_blobs<'a>(
     blobs: impl Iterator<Item = (&'a BlobId, &'a Bytes)>,
     absent: &[HostId],
     damaged_machine: Option<usize>,
+    power_loss: u64,
 ) -> Result<()> {
     let _silenced = silence_stores();
-    let stores = world.disks.iter().map(after_power_loss).collect::<Result<Vec<_>>>()?;
+    let stores =
+        world.disks.iter().map(|disk| after_power_loss(disk, power_loss)).collect::<Result<Vec<_>>>()?;
     for (&id, bytes) in blobs {
         let has_it = |&node: &HostId| {
             !absent.contains(&node)
@@ -174,11 +186,11 @@ fn check_spread(
 /// What a disk would have if its power failed now.
 pub fn stock_of(disk: &MemoryDisk) -> Result<Stock> {
     let _silenced = silence_stores();
-    Ok(after_power_loss(disk)?.stock())
+    Ok(after_power_loss(disk, KEEPS_NOTHING)?.stock())
 }
 
-fn after_power_loss(disk: &MemoryDisk) -> Result<Store> {
-    let store = Store::open(Arc::new(disk.after_power_loss(0)), Workers::inline());
+fn after_power_loss(disk: &MemoryDisk, seed: u64) -> Result<Store> {
+    let store = Store::open(Arc::new(disk.after_power_loss(seed)), Workers::inline());
     Ok(store.now_or_never().expect("it cannot wait")?)
 }
 

@@ -63,6 +63,8 @@ pub struct Workload {
     checkpoints: Option<BTreeMap<JobId, (u64, usize)>>,
     /// The nodes whose loss the present batch's results must allow for, and how often each had been started when it was submitted.
     absent: Vec<(usize, usize)>,
+    /// The nodes that the operator has drained.
+    drained: Vec<usize>,
     requests: u64,
 }
 
@@ -88,6 +90,7 @@ impl Workload {
         Self {
             graph: request.name.clone(),
             checkpoints: None,
+            drained: Vec::new(),
             client,
             oracle,
             loading: Some((request, size)),
@@ -276,6 +279,7 @@ impl Workload {
 
     /// Asks for a node to be drained. The cluster may refuse, while too few others are up.
     pub fn drain(&mut self, node: usize) -> Result<()> {
+        self.drained.push(node);
         let node = node.to_string();
         let drain = |service: Coordinator| {
             let node = node.clone();
@@ -319,7 +323,11 @@ impl Workload {
             listed.iter().copied().eq(self.jobs.iter().map(|(&id, (_, state))| (id, *state))),
             "{listed:?}"
         );
-        while let Err(violation) = self.oracle.check_disks(&self.client.world, None) {
+        while let Err(violation) = self
+            .oracle
+            .check_disks(&self.client.world, None)
+            .and_then(|()| self.oracle.check_present_files(&self.client.world))
+        {
             self.client.wait(2 * PATIENCE).context(violation)?;
         }
         self.await_two_copies()?;
@@ -437,8 +445,30 @@ impl Workload {
                 self.client.world.spent_names.extend(status.drained);
                 return self.check_disks();
             }
+            if status.under_replicated == 0 {
+                self.empty_drained_folders(&status);
+            }
             self.client.wait(PATIENCE).with_context(|| format!("{status:?}"))?;
         }
+    }
+
+    /// An old disk may bring back the folder with which a node was drained, after it has joined again with another. It then
+    /// exits, and asks its operator to empty that folder.
+    fn empty_drained_folders(&mut self, status: &api::Status) {
+        let Client { world, adversary, .. } = &mut self.client;
+        self.drained.retain(|&node| {
+            let has_exited = world.processes[node].is_none()
+                && adversary.damaged_machine() == Some(world.machine_of(node))
+                && status
+                    .nodes
+                    .iter()
+                    .any(|it| it.process.id == node.to_string() && it.state == api::ProcessState::Down);
+            if has_exited {
+                world.disks[node] = Default::default();
+                world.start(node);
+            }
+            !has_exited
+        });
     }
 
     /// Removes all jobs and the snapshot, and waits until no checkpoint or part of a failed attempt is left.
