@@ -2,7 +2,6 @@
 
 import numpy as np
 import pyarrow as pa
-import pytest
 from deltalake import write_deltalake
 
 from .rigs import SCRATCH, Cluster, until
@@ -15,8 +14,7 @@ def edges(count: int) -> pa.Table:
     return pa.table({"src": src, "dst": dst})
 
 
-@pytest.mark.parametrize("name", [TABLE.name, "tab*"])
-def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown(name: str) -> None:
+def assert_a_waiting_batch_survives(name: str) -> None:
     cluster = Cluster(2, "--memory", "1GiB")
     coordinator = cluster.coordinator()
     write_deltalake(TABLE, edges(4_000_000))
@@ -33,3 +31,11 @@ def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown(name: 
     assert job["state"] == "done", f"the load succeeded, and its batch failed: {job['error']}"
     versions = cluster.json("graphs")[0]["source"]["versions"]
     assert versions == {str(TABLE): 0}, f"the load began at version 0, and has read {versions}"
+
+
+def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> None:
+    assert_a_waiting_batch_survives(TABLE.name)
+
+
+def test_so_does_one_whose_table_is_named_by_a_pattern() -> None:
+    assert_a_waiting_batch_survives("tab*")
