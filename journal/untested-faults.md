@@ -4,23 +4,21 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## The catalogue
 
-- After a restore into an empty store, a revoked token works for as long as only voters from before its revocation are up.
-- A restore into an empty store [forgets the drains since its backup](bugs/restore-brings-drained-nodes-back.md).
-- [A replaced coordinator](bugs/replaced-coordinator-still-answers.md) that stays in reach answers if its nodes restart on other ports. A clone of its folder with the same machine name and path passes for a restart.
+- A restore into an empty store [forgets the drain of a node that has been down ever since](bugs/restore-brings-drained-nodes-back.md).
+- A restore into etcd within a second of one into the embedded store did not list the backup's newest snapshots. It was seen twice. Both may have taken the same term from the clock.
+- [A replaced coordinator](bugs/replaced-coordinator-still-answers.md) answers if its nodes have restarted on other ports, and it reaches their machines while its successor cannot reach it.
 - A lost catalogue that only new machines have called answers as a new cluster, until old machines call.
-- After a power cut that kills one machine of two or of three, the leader may wait for `accept-loss`. [Going on would not be safe](bugs/voters-wait-for-dead-machine.md).
 
 ## Copies
 
 - [Disks that are mounted over two stopped nodes](bugs/unannounced-mount-hides-data.md) hide their data.
+- While the cluster waits for machines, a blank node under a new name is ready at once.
 - A load deals its shards evenly, so a disk that is much smaller than the others fills and is left out. [Repair](bugs/copies-ignore-room.md) counts a disk's room once for each node that shares it.
 
 ## Access and quotas
 
-- A request whose body is still arriving at `token revoke` is carried out, and a blob that is being sent is sent to its end.
-- A grantee's repeat of the operator's `load` through a link is refused as from other files.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
-- Scratch files of reshaped columns count in no quota, and may take half of a disk's free room. The default quota counts room that only one rack has.
+- Scratch files of reshaped columns count in no quota, and may take half of a disk's free room.
 
 ## Input
 
@@ -30,14 +28,13 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Results
 
-- `submit --out` that gets `SIGKILL` just after its batch was accepted leaves the earlier tables under their names.
-- After a lost snapshot is loaded again, the dashboard's rings call it removed, and `rerun --batch` passes over results that lack only their columns.
-- Python refuses an `edge_where` of 600 KB. Faults of S3 can leave multipart uploads open.
+- After a lost snapshot is loaded again, the dashboard's rings call it removed.
+- Python refuses an `edge_where` of 600 KB. A multipart upload stays open if its process ends first, or if the answer with its id is lost.
+- A failed download leaves no lasting note, so an older job that is asked for afterwards fills its folder.
 - Where S3 cannot abort an upload, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - The bound of `leiden` is likely and not certain.
 - A weighted `pagerank` fails if one pair's weight reaches the largest float, even outside its `where`. `--path-to` of timed `cycles` fails for a time outside the years 0 to 9999.
 - A layout that does not fit is refused with its own figure, and a job may then ask for more.
-- A withheld snapshot is `lost` in the API.
 
 ## Progress and memory
 

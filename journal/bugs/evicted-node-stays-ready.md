@@ -6,10 +6,10 @@
 
 **Cause.** Readiness passed over shards with no holder up, as if they were lost.
 
-**Fix.** It waits for them for as long as jobs would.
+**Fix.** A node that has come back blank waits for them for as long as jobs would.
 
 **Test.** `a_blank_node_is_not_ready_while_the_holder_of_what_it_lacks_is_away` in `crates/coordinator/src/cluster/tests/certainty.rs`.
 
-**Cost.** A node that starts while both holders of something are down is not ready until one returns or both are given up.
+**Cost.** A blank node that starts while both holders of something are down is not ready until one returns or both are given up.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that the first fix [held up nodes that have their data](rolling-start-never-ready.md).

@@ -12,4 +12,4 @@
 
 **Cost.** Two small writes for each node that returns blank.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found [the same loss beside a blank catalogue](blank-host-is-ready-at-once.md).

@@ -12,4 +12,4 @@
 
 **Cost.** After a restore, a node is ready later.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It held while a holder of such data was frozen.
