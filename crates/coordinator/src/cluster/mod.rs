@@ -47,6 +47,7 @@ mod moves;
 mod nodes;
 mod pieces;
 mod precautions;
+mod refusals;
 mod repeated_loads;
 mod restless;
 mod sides;
@@ -72,7 +73,7 @@ use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
 use crate::history::{History, Setting};
-use crate::membership::{Coordinators, Membership};
+use crate::membership::{Coordinators, Membership, Need};
 use crate::permits::Permits;
 use crate::replication::Replication;
 use crate::runs::Runs;
@@ -121,12 +122,14 @@ pub struct Cluster {
     unstamped: (Option<RunId>, usize),
     /// How many bytes of new work the keepers can take.
     room_in_tails: u64,
+    /// The stamp of the [large write](Self::awaits_large_write) for which new work waits.
+    large_write: Option<RunId>,
     /// Whether a node has listed garbage while there was doubt about the catalogue.
     has_spared_garbage: bool,
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
-    needing_slow_nodes: BTreeSet<slow::Need>,
+    needing_slow_nodes: BTreeSet<Need>,
 }
 
 impl Cluster {
@@ -171,6 +174,7 @@ impl Cluster {
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
             room_in_tails: u64::MAX,
+            large_write: None,
             has_spared_garbage: false,
             is_epoch_overdue: false,
             needing_slow_nodes: BTreeSet::new(),
@@ -257,7 +261,7 @@ impl Cluster {
         self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
-        self.members.announce_readiness(|members| self.replication.is_rebuilding(members), &mut self.cx);
+        self.announce_readiness();
         self.drop_vacated_layouts();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();
@@ -298,8 +302,9 @@ impl Cluster {
             self.enforce_storage_quotas();
             self.release_dependants();
         }
+        let is_settled = !self.awaits_large_write() && self.members.is_steady();
         // What is left of a catalogue's last reserve is for the removals that free its disk.
-        if self.members.is_steady() && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
+        if is_settled && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
             self.reroute_passes();
             self.call_off_moves_to_lost_layouts();
             self.start_sums();

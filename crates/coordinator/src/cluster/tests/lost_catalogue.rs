@@ -76,7 +76,7 @@ fn a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes
 
 #[test]
 fn nor_does_a_whole_rack() {
-    for (address, seconds) in [("127.0.0.1:1", 0), ("head:1", config().failure_timeout.as_secs())] {
+    for (address, seconds) in [("127.0.0.1:1", 0), ("head:1", config().failure_timeout.as_secs() as u32)] {
         for survivor_calls in [false, true] {
             let mut rig = Rig::new(5, None);
             let founding_wait = crate::founding_wait(&address.into(), config().failure_timeout);
@@ -320,4 +320,21 @@ fn two_old_disks_and_a_dead_machine_look_as_if_nothing_had_been_written() {
         greetings
     });
     assert_eq!(greetings[0], greetings[1]);
+}
+
+#[test]
+fn a_node_that_is_blank_beside_a_blank_catalogue_is_ready_only_if_no_older_one_calls() {
+    for is_replacement in [false, true] {
+        let mut rig = Rig::new(5, None);
+        rig.cut_power(Contents::new(), 1, Config { seed: 2, started_at: IN_2027, ..config() });
+        rig.ready.clear();
+        rig.start_with_empty_disk(0);
+        for _ in 0..15 {
+            rig.wait(1);
+            if is_replacement {
+                rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+            }
+        }
+        assert_eq!(rig.ready.is_empty(), is_replacement);
+    }
 }
