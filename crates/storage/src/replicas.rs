@@ -197,7 +197,8 @@ impl Replicas {
             outcome = outcome.and(copied);
         }
         drop(copies);
-        self.store.sync(epoch, written).await.map_err(|error| self.local_failure(error)).and(outcome)
+        let synced = self.store.sync(epoch, written).await.map_err(|error| self.local_failure(error));
+        silence_first(synced, outcome)
     }
 
     /// Deletes this node's copy of each of these shards, once every one of its holders has read its own
@@ -245,11 +246,11 @@ impl Replicas {
         let &Want { object, shard, pieces, .. } = want;
         let lists = want.holders.iter().map(|holder| self.ask(holder, List(object, shard), Vec::new()));
         let mut sources = Vec::new();
-        let mut failure = None;
+        let mut listed = Ok(());
         for (holder, list) in want.holders.iter().zip(join_all(lists).await) {
             match list {
                 Ok((list, _)) => sources.push((holder, list)),
-                Err(error) => failure = Some(error),
+                Err(failure) => listed = silence_first(Err(failure), listed),
             }
         }
         let here = self.store.pieces(object, shard).await.map_err(|error| self.local_failure(error))?;
@@ -267,10 +268,8 @@ impl Replicas {
                 break;
             }
         }
-        copied.and(arrivals.publish().await.map_err(|error| self.local_failure(error)))?;
-        if let Some(failure) = failure {
-            return Err(failure);
-        }
+        let published = arrivals.publish().await.map_err(|error| self.local_failure(error));
+        silence_first(copied.and(published), listed)?;
         if here.len() + lacking.len() < pieces as usize {
             return Err(self.local_failure(Error::Incomplete(object, shard)));
         }
@@ -348,6 +347,11 @@ fn damaged_at(holder: &Address, id: BlobId) -> Failure {
 /// Whether a holder did not answer. A list of shards ends there, because each of the rest would cost a timeout.
 fn is_unreachable<T>(outcome: &Result<T, Failure>) -> bool {
     matches!(outcome, Err(Failure { error: Error::Unreachable(_), .. }))
+}
+
+/// The first failure of two, unless that would hide that a holder [did not answer](is_unreachable).
+fn silence_first(first: Result<(), Failure>, second: Result<(), Failure>) -> Result<(), Failure> {
+    if is_unreachable(&second) { second } else { first.and(second) }
 }
 
 /// A shard of an object that a node should gain or give up.

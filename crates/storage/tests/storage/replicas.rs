@@ -253,3 +253,28 @@ async fn a_silent_holder_delays_one_blob_and_not_each() {
     silent.set_nonblocking(true).unwrap();
     assert!(silent.incoming().map_while(Result::ok).count() < 8, "it was asked first for every blob");
 }
+
+#[tokio::test]
+async fn a_repair_ends_at_a_holder_that_does_not_answer_whatever_else_has_failed() {
+    const WANTS: usize = 200;
+    let [holder, fresh] = [node().await, node().await];
+    upload(&holder, &[&holder]).await.unwrap();
+    // It hangs up at once, where a dead machine would make each call wait for its timeout.
+    let dead = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let holders = vec![Address::new("127.0.0.1", dead.local_addr().unwrap().port()), holder.address];
+    let mut calls = 0;
+    let hang_up = async {
+        while dead.accept().await.is_ok() {
+            calls += 1;
+        }
+    };
+    // The holder's failure has ended the epoch, so this node refuses what the task fetches from the other.
+    fresh.store.raise_epoch(1).await.unwrap();
+    let wants = vec![Want { object: SNAPSHOT, shard: 0, pieces: PIECES, holders }; WANTS];
+    let failure = tokio::select! {
+        outcome = fresh.replicas.repair(0, &wants) => outcome.unwrap_err(),
+        () = hang_up => panic!("the listener has failed"),
+    };
+    assert!(calls < WANTS, "it was called {calls} times");
+    assert!(matches!(failure.error, Error::Unreachable(_)), "{failure:?}");
+}
