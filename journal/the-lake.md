@@ -51,7 +51,7 @@ Ten tables that Iceberg's Java library 1.12 wrote, in formats 2 and 3, with equa
 
 - Each split reads all the equality deletes that concern it.
 - Manifests compressed with bzip2, which only pyiceberg offers, are refused.
-- Iceberg's vectors in Puffin files and Delta's inline vectors have no test in the suite, since neither Python library writes them.
+- Iceberg's vectors in Puffin files and Delta's inline vectors are written by `python/tests/test_deletion_vectors.py` itself, since neither Python library writes them.
 - Tests of Delta's vectors and column mapping, and of Iceberg's deletes, add those to the libraries' tables by hand.
 - [One kind of failed commit](iceberg-commits.md#what-cannot-be-decided) cannot be told from a real one.
 - All of a table's folder is listed, even if the filter keeps one day.

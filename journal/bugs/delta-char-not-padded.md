@@ -1,11 +1,18 @@
-# A Delta `char(n)` is not padded
+# A Delta `char(n)` was not padded
 
-**State:** open. **Found by** an independent test of the connectors.
+**State:** mended.
 
-**How it shows.** A value that is stored as `ab` does not equal one that is stored with its spaces. Spark pads both, and the literals that they are compared with.
+**Found by** an independent test of the connectors.
 
-**Cause.** The width is only in the field's metadata, which is not read.
+**How it showed.** A value that is stored as `ab` did not equal one that is stored with its spaces, and `kind = 'ACH'` missed every row that Spark had written to a `char(4)`.
 
-**The fix to try.** Padding only the values was tried and undone, since `kind = 'ACH'` then missed rows that it had found. Keep the width in the snapshot's field, and pad literals too.
+**Cause.** The width is only in the field's metadata, which was not read. Padding only the values was tried and undone, since literals then missed them.
 
-**Test.** `test_a_char_is_padded` in `python/tests/test_lake_types.py` is expected to fail.
+**Fix.** Values are padded, and their field says so. Beside a literal or another such column, neither side's last spaces count (`crates/filter/src/padding.rs`). The reference does the same.
+A vertex's id is plain text with its padding.
+
+**Test.** `test_a_char_is_padded` and the test after it in `python/tests/test_lake_types.py`.
+
+**Cost.** One more flag in a stored field. Such a column is decoded at the load, and copied once for each comparison.
+
+**Attempt to break it.** None yet.

@@ -13,6 +13,6 @@ grown, it surveys afresh, and the batch goes with the load as long as the column
 
 **Test.** `tests/sandboxed/test_growing_table_fails_waiting_batch.py`, and `crates/coordinator/src/cluster/tests/load_records.rs`.
 
-**Cost.** One more table in the catalogue, and one more write for each load. A table behind a glob or a user's link is read at its latest version by the next leader.
+**Cost.** One more table in the catalogue, and one more write for each load.
 
 **Attempt to break it.** An independent test changed files across restarts. It found that a repeated load could take changed input, which is mended.

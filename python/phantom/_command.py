@@ -18,6 +18,8 @@ from .errors import BY_KIND, InvalidInput, PhantomError
 StrPath = str | os.PathLike[str]
 
 USAGE_ERROR = 2
+# Linux takes 128 KiB in one argument, and a character may have four bytes.
+LONGEST_LINE = 30_000
 
 
 @functools.cache
@@ -66,11 +68,13 @@ class Command:
 
     def __call__(self, name: str, /, *arguments: object, **options: object) -> Any:
         merged = {**os.environ, **self.environment}
+        words = ["--json", *name.split(), *flags(**options), "--", *map(str, arguments)]
+        is_long = sum(map(len, words)) > LONGEST_LINE
         try:
             done = subprocess.run(
-                [binary(), "--json", *name.split(), *flags(**options), "--", *map(str, arguments)],
+                [binary(), *(["--arguments-from-stdin"] if is_long else words)],
                 env={variable: value for variable, value in merged.items() if value is not None},
-                stdin=subprocess.DEVNULL,
+                input=json.dumps(words) if is_long else "",
                 capture_output=True,
                 encoding="utf-8",
                 errors="replace",

@@ -8,10 +8,12 @@ from collections import Counter
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+import pyarrow.parquet as pq
 
 from .errors import InvalidInput
 
@@ -55,6 +57,13 @@ def to_arrow(data: Any) -> pa.Table:
     except (TypeError, ValueError, OverflowError, NotImplementedError) as error:
         raise InvalidInput(f"cannot read a {type(data).__name__} as a table: {error}") from error
     return table
+
+
+def write_parquet(data: Any, path: Path) -> None:
+    try:
+        pq.write_table(to_arrow(data), path)
+    except pa.ArrowException as error:
+        raise InvalidInput(f"a column cannot be sent to the cluster; convert or drop it: {error}") from error
 
 
 def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:

@@ -13,8 +13,6 @@ from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, TypeVar
 
-import pyarrow.parquet as pq
-
 from . import _html, _tables
 from ._command import Command, StrPath, at_exit
 from ._wording import in_python
@@ -265,7 +263,7 @@ class Cluster:
         # Its mode follows the umask, unlike a temporary file's, since the nodes may run as another user.
         path = Path(self._staging, f"phantom-{os.urandom(8).hex()}.parquet")
         try:
-            pq.write_table(_tables.to_arrow(table), path)
+            _tables.write_parquet(table, path)
             yield path
         finally:
             path.unlink(missing_ok=True)

@@ -239,3 +239,16 @@ def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Clus
     for unordered in [{1: 70, 0: 500}, {70, 500}, "GB"]:
         with pytest.raises(phantom.InvalidInput, match="give a list"):
             cluster.load(f"{name}2", edges, {"id": [1, 2], "x": unordered})
+
+
+def test_arguments_may_be_longer_than_a_command_line(cluster: phantom.Cluster, name: str) -> None:
+    condition = f"amount IN ({', '.join(map(str, range(10**5, 175_000)))})"
+    edges = {"src": [1, 1], "dst": [2, 3], "amount": [10**5, 5]}
+    assert cluster.load(name, edges, edge_where=condition).edges == 1
+    graph = cluster.load(f"{name}2", edges, edge_columns="amount")
+    assert graph.edges_at([1], edge_where=condition)["dst"].to_pylist() == [2]
+
+
+def test_a_column_that_parquet_cannot_hold_is_invalid_input(cluster: phantom.Cluster, name: str) -> None:
+    with pytest.raises(phantom.InvalidInput, match="interval"):
+        cluster.load(name, {"src": [1], "dst": [2], "x": pa.array([(1, 2, 3)], pa.month_day_nano_interval())})

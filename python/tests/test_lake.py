@@ -17,6 +17,7 @@ import pytest
 from deltalake import DeltaTable, write_deltalake
 from pyiceberg import manifest
 from pyiceberg.catalog.sql import SqlCatalog
+from pyiceberg.partitioning import PartitionSpec
 from pyiceberg.table import Table
 from pyiceberg.transforms import DayTransform
 from pyiceberg.typedef import Record
@@ -241,14 +242,20 @@ def add_deletes(table: Table, folder: Path, rows: pa.Table, *partition: object) 
         record_count=len(rows),
         file_size_in_bytes=path.stat().st_size,
     )
+    add_manifest(table, DeletesWriter, table.spec() if partition else table.specs()[0], [file])
+
+
+def add_manifest(
+    table: Table, kind: type[DeletesWriter], spec: PartitionSpec, files: list[manifest.DataFile]
+) -> None:
     snapshot = table.current_snapshot()
     assert snapshot
     output = table.io.new_output(f"{table.location()}/metadata/{uuid.uuid4()}-m0.avro")
-    spec = table.spec() if partition else table.specs()[0]
-    with DeletesWriter(spec, table.schema(), output, snapshot.snapshot_id, "null") as writer:
-        writer.add(
-            manifest.ManifestEntry.from_args(status=manifest.ManifestEntryStatus.ADDED, data_file=file)
-        )
+    with kind(spec, table.schema(), output, snapshot.snapshot_id, "null") as writer:
+        for file in files:
+            writer.add(
+                manifest.ManifestEntry.from_args(status=manifest.ManifestEntryStatus.ADDED, data_file=file)
+            )
     listed = [
         *manifest.read_manifest_list(table.io.new_input(snapshot.manifest_list)),
         writer.to_manifest_file(),

@@ -13,6 +13,17 @@ use toml::{Table, Value};
 
 use crate::files::read;
 
+/// The command line. One that is too long for the system comes as a JSON list on standard input.
+pub fn given() -> Result<Vec<OsString>> {
+    let mut argv = Vec::from_iter(std::env::args_os());
+    if matches!(&argv[..], [_, only] if only == "--arguments-from-stdin") {
+        let words: Vec<String> =
+            serde_json::from_reader(std::io::stdin().lock()).context("in the arguments")?;
+        argv.splice(1.., words.into_iter().map(OsString::from));
+    }
+    Ok(argv)
+}
+
 /// Puts the settings of `--config FILE` among the flags, except those that are there already.
 pub fn with_config(cli: &Command, mut argv: Vec<OsString>) -> Result<Vec<OsString>> {
     refuse_repeated_globals(cli, &argv)?;

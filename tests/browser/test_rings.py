@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator
 
 import pyarrow.parquet as pq
 import pytest
-from playwright.sync_api import Page, expect
+from playwright.sync_api import Page, Route, expect
 
 import phantom
 
@@ -92,3 +92,21 @@ def test_a_small_batch_between_two_nights_is_not_the_night_before(
     page = browse(cluster, f"{cluster.dashboard()}&batch={last.id}")
     link = page.get_by_role("link", name="Compare with the night before")
     expect(link).to_have_attribute("href", f"#compare={first.id}-{last.id}")
+
+
+def test_a_ring_is_drawn_from_an_equal_snapshot_that_stands_for_the_jobs_own(
+    browse: Browse, cluster: phantom.LocalCluster
+) -> None:
+    def as_after_a_reload(route: Route) -> None:
+        status = route.fetch().json()
+        status["snapshot"]["loaded_at"] -= 1
+        route.fulfill(json=status)
+        changed.append(status["id"])
+
+    changed: list[int] = []
+    job = load(cluster, "again").cycles(4, members=True, sources=["s"]).wait()
+    page = browse(cluster, cluster.dashboard(), ignore_https_errors=True)
+    page.route(f"**/v1/jobs/{job.id}", as_after_a_reload)
+    visit(page, f"job={job.id}&to=a")
+    expect(page.locator(".vertex title")).to_have_text(list("sab"))
+    assert job.id in changed

@@ -2,6 +2,7 @@
 
 /** In milliseconds: for a poll, and for what the nodes must work on. */
 const [QUICK, SLOW] = [10_000, 120_000];
+const AT_WORK = "Phantom-At-Work";
 
 /** Whether the same request may succeed later. An error with no `kind` means that no answer came. */
 export const isPassing = ({ kind }) => [undefined, "busy", "not_leader", "unavailable"].includes(kind);
@@ -20,7 +21,7 @@ async function asJson(response) {
   return JSON.parse(text, /\d{16}/.test(text) ? keepIdsExact : undefined);
 }
 
-/** Gives up once nothing has come for as long as `patience`. */
+/** Gives up once nothing has come for as long as `patience`: no byte, and no word that the nodes are at work on the answer. */
 async function send(token, path, body, patience, read) {
   const silence = new AbortController();
   let timer;
@@ -34,7 +35,13 @@ async function send(token, path, body, patience, read) {
       output.enqueue(bytes);
     },
   });
-  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", "Idempotency-Key": freshKey() };
+  const key = freshKey();
+  const askAfter = async () => {
+    const word = await fetch("readyz", { headers: { [AT_WORK]: key }, cache: "no-store", signal: AbortSignal.timeout(QUICK) }).catch(() => null);
+    if (word?.headers.has(AT_WORK)) waitAnew();
+  };
+  const asking = setInterval(askAfter, SLOW / 4);
+  const headers = { Authorization: `Bearer ${token}`, "Content-Type": "application/json", "Idempotency-Key": key, "Phantom-Try": key };
   const request = { method: body ? "POST" : "GET", headers, body: JSON.stringify(body), signal: silence.signal };
   let response, answer;
   try {
@@ -44,6 +51,7 @@ async function send(token, path, body, patience, read) {
   } catch {
     throw { message: "The coordinator does not answer" };
   } finally {
+    clearInterval(asking);
     clearTimeout(timer);
   }
   if (!response.ok) throw answer;

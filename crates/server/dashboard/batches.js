@@ -30,6 +30,12 @@ export function nightsOf(batches) {
 /** The snapshot that a batch ran on, if it is among `graphs`. */
 export const snapshotOf = (batch, graphs) => graphs.find(({ name, loaded_at }) => name === batch.graph && loaded_at === batch.loaded_at);
 
+/** The snapshot that a job ran on, or an equal one that has taken its place. */
+export function snapshotOfJob(job, batches, graphs) {
+  const batch = batches.find(({ id }) => id === job.batch);
+  return batch && snapshotOf(batch, graphs);
+}
+
 /**
  * The batches that are open, and all since work began on the current snapshot. That is the latest one with at least half
  * as many jobs as any other of the last day, so that a small experiment does not hide the night.

@@ -1,5 +1,7 @@
 // Lists the rings through one vertex of a `cycles` job's result, from the payments between the members around it.
 
+import { snapshotOfJob } from "./batches.js";
+
 /** No more payments than this are fetched, and no more paths are followed. */
 const MOST_PAYMENTS = 500_000;
 const MOST_PATHS = 1_000_000;
@@ -58,7 +60,7 @@ async function paymentsAround(api, job, vertex, length) {
     }
   }
   // The payments were asked for by the snapshot's name, which a later one may have taken.
-  if (!(await api.get("graphs")).some(({ name, loaded_at }) => name === job.graph && loaded_at === job.snapshot?.loaded_at)) {
+  if (!snapshotOfJob(job, await api.get(`batches?after=${job.id - 1}`), await api.get("graphs"))) {
     throw { kind: "not_found", message: "The snapshot that the job ran on has been removed, and its payments with it." };
   }
   return { columns, payments: payments.filter(([src, dst]) => members.has(src) && members.has(dst)) };
