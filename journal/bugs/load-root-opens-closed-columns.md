@@ -16,4 +16,4 @@ that a file is closed to a user who has no grant at all. A link counts for where
 
 **Cost.** She cannot load the open columns of those files either. The message for a survey has another field.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that a file stays open if the operator named it by a link or a glob outside the root, since only paths that are spelled inside one are resolved. That has an expected failure too, and no fix has been tried.
