@@ -13,8 +13,17 @@ They now stay while anybody waits for one.
 
 **Test.** `tests/sandboxed/test_slow_first_column_fails_download.py`, which failed before, and `a_full_disk_keeps_a_shelf_for_as_long_as_somebody_waits_for_its_column`.
 
-The first case now ends, after 1,387 s and 698 MiB between the nodes.
+The first case then ended, after 1,387 s and 698 MiB between the nodes. Its bytes need about 300 s.
 
-**Cost.** Beside a full disk those columns stay up to 5 s longer.
+| why it still took so long | second fix |
+|---|---|
+| A gather asked a second supplier for any answer that took over 1 s | A supplier is late only by the pace of the others |
+| Both holders gathered every shard | Once two holders have both worked on a blob for over 20 s, the client asks one at a time for eight times as long |
+| The eight shards that are fetched together had the same two holders | They are taken from all over the manifest |
+| The manifest names the same holder first for all shards of a pair | The two take turns at columns |
+
+The first two alone, and the first three, did not bring it under 480 s. Those three have tests beside their code.
+
+**Cost.** Beside a full disk those columns stay up to 5 s longer. A download's rows come in another order, which was never promised. While the client asks one holder at a time, one that freezes costs 20 s, and one whose disk hangs costs that disk's deadline.
 
 **Attempt to break it.** None yet.

@@ -206,6 +206,18 @@ mod tests {
         assert!(!is_blamed(&with_kills(3), &with_kills(4), &[]));
     }
 
+    /// See `journal/bugs/unseen-oom-never-fails-job.md`.
+    #[test]
+    #[should_panic = "the kill is not put down to memory"]
+    fn a_kill_under_a_limit_that_a_new_container_cannot_see_is_put_down_to_memory() {
+        let in_group = |group, kills| Reading {
+            cgroup_kills: Some((group, 0)),
+            fills_cgroup: true,
+            ..with_kills(kills)
+        };
+        assert!(is_blamed(&in_group(1, 3), &in_group(2, 4), &[]), "the kill is not put down to memory");
+    }
+
     #[test]
     fn the_kernels_log_decides_if_it_names_every_victim_since() {
         let named = |reading| Reading { id_in_log: Some(7), ..reading };

@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Refused, Unavailable};
 use phantom_api::{Blob, CHECKSUM_HEADER, Error, Result};
@@ -181,7 +181,7 @@ impl Nodes {
         let mut racing = FuturesUnordered::new();
         let mut failures = Vec::new();
         for holder in self.preferred_holders(blob) {
-            racing.push(ask(holder));
+            racing.push(ask(holder).inspect_ok(move |_| _ = self.suspects.lock().remove(holder)));
             let mut outcome = timeout(HEAD_START, racing.next()).await;
             while outcome.is_err() && may_go_on() {
                 outcome = timeout(HEAD_START, racing.next()).await;
@@ -238,7 +238,6 @@ impl Nodes {
             if checksum != Some(phantom_runtime::checksum(&bytes)) {
                 return Err(Unavailable.because("the bytes were damaged on the way"));
             }
-            self.suspects.lock().remove(holder);
             Ok(bytes)
         };
         fetch.await.map_err(|failure| (holder, failure))

@@ -149,3 +149,22 @@ impl Context {
         })
     }
 }
+
+#[cfg(test)]
+impl Config {
+    pub(crate) fn for_tests() -> Self {
+        Self {
+            spare_name: None,
+            process: Default::default(),
+            address: Address::new("127.0.0.1", 1),
+            coordinators: Vec::new(),
+            memory: None,
+            routing: Default::default(),
+            most_peers: 1,
+            failure_timeout: Duration::from_secs(60),
+            algorithms: phantom_algorithms::Registry::standard(),
+            last_crash: None,
+            build_id: phantom_runtime::version::BuildId([0; 16]),
+        }
+    }
+}

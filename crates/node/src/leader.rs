@@ -143,7 +143,7 @@ async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::
             node.store.give_up_waiting(is_disk_hung);
             node.unreported_crash.lock().take();
             Ok(Answer::Welcome(Connection {
- failure_timeout,
+                failure_timeout,
                 coordinator: coordinator.clone(),
                 reports,
                 orders,

@@ -363,3 +363,46 @@ async fn repair(node: Arc<Context>, reports: ReportQueue, task: RepairTask) {
         probe(node, reports, peer).await;
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use phantom_protocol::ClusterId;
+    use phantom_runtime::Workers;
+    use phantom_storage::MemoryDisk;
+    use phantom_transport::{Address, Network, Receiver, Sender, Server};
+
+    use super::*;
+    use crate::Config;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_speaks_often_enough_for_a_leader_with_a_shorter_failure_timeout() {
+        const LEADERS_TIMEOUT: Duration = Duration::from_secs(2);
+        let network = Network::in_process();
+        let listener = network.listen(&Address::new("leader", 0)).await.unwrap();
+        let config =
+            Config { coordinators: vec![Address::new("leader", listener.port())], ..Config::for_tests() };
+        assert!(heartbeat(config.failure_timeout) > LEADERS_TIMEOUT);
+        let (opened, mut sessions) = mpsc::unbounded_channel();
+        let open = move |orders: Sender<Order>, reports: Receiver<Report>| {
+            assert!(opened.send((orders, reports)).is_ok());
+            std::future::pending()
+        };
+        tokio::spawn(Server::new().sessions(open).serve(listener));
+        let node = Context::open(config, network, Arc::new(MemoryDisk::default()), Workers::inline()).await;
+        let node = Arc::new(node.unwrap());
+        let lead = async {
+            let (mut orders, mut reports) = sessions.recv().await.unwrap();
+            orders.send(&Order::Welcome(ClusterId(1), Epoch(1), LEADERS_TIMEOUT)).await.unwrap();
+            for _ in 0..20 {
+                tokio::time::timeout(LEADERS_TIMEOUT, reports.receive())
+                    .await
+                    .expect("it is silent")
+                    .unwrap();
+            }
+        };
+        tokio::select! {
+            () = lead => {}
+            _ = async { follow(&node, leader::find(&node, None).await.unwrap()).await } => panic!("it has left"),
+        }
+    }
+}

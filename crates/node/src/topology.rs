@@ -219,7 +219,7 @@ mod tests {
 
     use phantom_protocol::RunId;
     use phantom_storage::MemoryDisk;
-    use phantom_transport::{Address, Network, Secret};
+    use phantom_transport::{Network, Secret};
 
     use super::*;
     use crate::Config;
@@ -238,19 +238,7 @@ mod tests {
             return assert!(run.status.success() && said.contains(" 1 passed"), "{said}");
         }
 
-        let config = Config {
-            spare_name: None,
-            process: Default::default(),
-            address: Address::new("127.0.0.1", 1),
-            coordinators: Vec::new(),
-            memory: Some(LIMIT),
-            routing: Default::default(),
-            most_peers: 1,
-            failure_timeout: Duration::from_secs(60),
-            algorithms: phantom_algorithms::Registry::standard(),
-            last_crash: None,
-            build_id: phantom_runtime::version::BuildId([0; 16]),
-        };
+        let config = Config { memory: Some(LIMIT), ..Config::for_tests() };
         let network = Network::tcp(Secret::new(b"a secret for these tests"));
         let disk = Arc::new(MemoryDisk::default());
         let node = Context::open(config, network, disk, Workers::inline()).await.unwrap();

@@ -16,8 +16,7 @@ use crate::{Allowance, ClusterId, Directory, Export, LaneSet, Measurement, Route
 /// A message from the leading coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Order {
-    /// Accepts a [`Hello`](crate::Hello).
-    /// The time is the leader's failure timeout, which may be shorter than the node's.
+    /// Accepts a [`Hello`](crate::Hello). The time is the leader's failure timeout, which may be shorter than the node's.
     Welcome(ClusterId, Epoch, Duration),
     /// Turns a [`Hello`](crate::Hello) away, with the reason.
     Refuse(String),

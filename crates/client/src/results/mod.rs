@@ -20,7 +20,7 @@ mod table;
 mod top;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use phantom_api::{Error, Manifest, Result};
+use phantom_api::{Error, Manifest, ManifestPart, Result};
 use phantom_publish::output::LABEL_KEY;
 use phantom_tables::ParquetWriter;
 
@@ -85,6 +85,21 @@ async fn for_all_rows(
     (rows == manifest.rows).then_some(()).ok_or_else(mismatch)
 }
 
+/// The numbers of so many parts, in an order that is the same for every download. Neighbouring shards have the same holders,
+/// so those that are fetched together are far apart. Otherwise a few nodes at a time would gather columns, and the rest idle.
+fn spread(parts: usize) -> impl Iterator<Item = usize> {
+    let stride = parts.div_ceil(SHARDS_AHEAD);
+    (0..stride).flat_map(move |first| (first..parts).step_by(stride))
+}
+
+/// A part whose columns are asked first of the holder whose `turn` it is. The manifest names the same one first for many shards.
+fn in_turn(part: &ManifestPart, turn: usize) -> ManifestPart {
+    let mut part = part.clone();
+    let blobs = part.with.iter_mut().flatten().filter(|blob| blob.holders.len() > 1);
+    blobs.for_each(|blob| blob.holders.swap(0, turn % 2));
+    part
+}
+
 /// Gives `visit` the rows of each of the manifest's parts in turn.
 pub async fn for_each_table<E: From<Error>>(
     manifest: &Manifest,
@@ -93,9 +108,10 @@ pub async fn for_each_table<E: From<Error>>(
     mut visit: impl AsyncFnMut(Table) -> Result<(), E>,
 ) -> Result<(), E> {
     let mut lookup = IdLookup::new(manifest, fetch);
-    let mut shards = stream::iter(0..manifest.parts.len())
-        .map(|number| async move {
-            let part = &manifest.parts[number];
+    let mut shards = stream::iter(spread(manifest.parts.len()))
+        .enumerate()
+        .map(|(turn, number)| async move {
+            let part = &in_turn(&manifest.parts[number], turn);
             let rows = ShardRows::fetch(part, fetch).await?;
             let properties = shard::properties(part, &rows.indices, fetch);
             let (ids, properties) = futures::try_join!(rows.ids(part, fetch), properties)?;
@@ -108,4 +124,21 @@ pub async fn for_each_table<E: From<Error>>(
         visit(Table::new(manifest, with, columns)?).await?;
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn every_part_is_fetched_once_and_those_fetched_together_are_of_all_holders() {
+        for parts in 0..100 {
+            assert_eq!(spread(parts).count(), parts);
+            assert!(BTreeSet::from_iter(spread(parts)).into_iter().eq(0..parts));
+        }
+        let holders = Vec::from_iter(spread(32).map(|part| part / 8));
+        assert!(holders.windows(SHARDS_AHEAD).all(|together| BTreeSet::from_iter(together).len() == 4));
+    }
 }

@@ -176,7 +176,8 @@ impl Cluster {
         if self.cx.changes().iter().map(bytes).sum::<usize>() >= LARGE_WRITE {
             self.large_write = self.large_write.or(self.history.visible());
         }
-        let is_on_its_way = |stamp| Some(stamp) > self.history.acknowledged() && self.history.waiting().is_none();
+        let is_on_its_way =
+            |stamp| Some(stamp) > self.history.acknowledged() && self.history.doubt().is_none();
         self.large_write = self.large_write.filter(|&stamp| is_on_its_way(stamp));
         self.large_write.is_some()
     }

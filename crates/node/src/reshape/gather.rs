@@ -242,8 +242,7 @@ mod tests {
 
     /// Of ten pulls from two holders that take these times, how many are put to the second as well.
     async fn asked_twice(times: [Duration; 2]) -> usize {
-        let [own, first, second] =
-            ["own:1", "first:1", "second:1"].map(|name| name.parse::<Address>().unwrap());
+        let [own, first, second] = ["own", "first", "second"].map(|host| Address::new(host, 1));
         let route = Route { shard: 0, sources: vec![first, second.clone()], replicas: Vec::new() };
         let pace = Pace::default();
         let count = parking_lot::Mutex::new(0);

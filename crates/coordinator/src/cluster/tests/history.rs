@@ -338,3 +338,23 @@ fn an_old_catalogue_is_not_listed_while_the_only_machine_that_is_up_has_missed_t
     rig.wait(100);
     assert!(rig.cluster.check(Access::Read).is_err(), "it is listed");
 }
+
+#[test]
+fn a_large_batch_starts_only_once_it_is_acknowledged_and_a_small_one_at_once() {
+    for (sources, starts_at_once) in [(10, true), (10_000, false)] {
+        let mut rig = Rig::new(4, None);
+        let search = |number: i64| {
+            let sources = Vec::from_iter((0..sources).map(|source| i64::MAX - number - source));
+            json!({"name": format!("search-{number}"), "algorithm": "bfs", "sources": sources})
+        };
+        let submission = rig.submission((0..30).map(search).collect());
+        rig.silent = 0..4;
+        rig.act(|cluster| cluster.submit(submission)).unwrap();
+        assert_eq!(!rig.running().is_empty(), starts_at_once);
+
+        rig.silent = 0..0;
+        let stamp = rig.cluster.history().visible().unwrap();
+        (0..4).for_each(|node| rig.tell(node, Report::Witnessed(stamp)));
+        assert!(!rig.running().is_empty());
+    }
+}

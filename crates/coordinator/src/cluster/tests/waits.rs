@@ -47,6 +47,27 @@ pub(super) fn with_room_for_one_large_job() -> Working {
     with_room(2, need(large(0, "a")))
 }
 
+/// See `journal/bugs/short-search-waits-for-memory.md`.
+#[test]
+#[should_panic = "the search has waited"]
+fn endless_jobs_leave_room_for_a_short_search_however_they_fill_the_memory() {
+    let search = json!({"user": "analyst", "algorithm": "bfs", "sources": [1], "max_depth": 3});
+    let one = need(endless(0, "greedy").0);
+    for halves in 2..6 {
+        let mut working = with_room(2, need(search.clone()) + one * halves / 2);
+        working.submit("g", (0..60).map(|number| endless(number, "greedy")).collect(), 1);
+        // By the last look, passes have been suspended and resumed.
+        for seconds in [10, 400] {
+            working.work(seconds);
+            let job = working.submit("g", vec![(search.clone(), 1)], 0);
+            assert!(
+                working.seconds_until_done(job, 2).is_some(),
+                "the search has waited in {halves} halves, after {seconds} s"
+            );
+        }
+    }
+}
+
 #[test]
 fn a_long_job_does_not_starve_another_user_of_its_batch_on_one_host() {
     let mut working = Working::new(Rig::new(1, None));
