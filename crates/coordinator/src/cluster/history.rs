@@ -208,7 +208,7 @@ impl Cluster {
             self.large_write = self.large_write.or(self.history.visible());
         }
         let is_on_its_way =
-            |stamp| Some(stamp) > self.history.acknowledged() && self.history.waiting().is_none();
+            |stamp| Some(stamp) > self.history.acknowledged() && self.history.doubt().is_none();
         self.large_write = self.large_write.filter(|&stamp| is_on_its_way(stamp));
         self.large_write.is_some()
     }
