@@ -8,7 +8,7 @@
 it is that of m1 and m4, the third fault leaves every result on m2 alone until repair reaches it, and the leader truly says so.
 
 The checker allowed that for 30 s after a holder went. It asked whether the holder was in reach at the moment 30 s before the listing, and that moment could fall in the earlier pause.
-With the racks forced into that order, one of three runs failed, with 224 results, 4 s after the kill. Each had had a copy in two racks until then.
+With the racks forced into that order, three of six runs failed. Two named over 200 results, 4 s after the kill, each of which had had a copy in two racks until then.
 
 Three more of its conditions were bounds on time that nothing promises, and the same runs came close to two:
 
@@ -23,7 +23,7 @@ Every holder from before the outage that is still in reach must be named. A job 
 
 The audit also no longer brings a rack back until every result has two holders without it. Before, the rack's return could hide a repair that never ended.
 
-**Test.** `test_an_earlier_outage_of_the_same_holder_is_no_part_of_this_one` and its neighbours in `audit/test_excuses.py`. The record that failed now passes.
+**Test.** `test_an_earlier_outage_of_the_same_holder_is_no_part_of_this_one` and its neighbours in `audit/test_excuses.py`. The three records that failed now pass, and so did three more forced runs.
 
 **Cost.** A run that deals the racks in that order waits for the repair, which can take a minute on a busy host.
 

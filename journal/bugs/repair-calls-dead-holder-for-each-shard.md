@@ -10,6 +10,7 @@ That refusal was returned in place of the silence. The task went on through all 
 **Fix.** No other failure hides a holder's silence: `silence_first` in `crates/storage/src/replicas.rs`.
 
 **Test.** `a_repair_ends_at_a_holder_that_does_not_answer_whatever_else_has_failed` in `crates/storage/tests/storage/replicas.rs`. Without the fix, the dead holder is called 600 times.
+On real processes, a holder was stopped while a new node took its share. The earlier build still lacked 1,364 copies after 100 s, and this one lacked none after 8 to 10 s, in three runs.
 
 **Cost.** A fault of the node's own disk that comes together with a silent holder is reported by the next task.
 
