@@ -14,13 +14,13 @@ def edges(count: int) -> pa.Table:
     return pa.table({"src": src, "dst": dst})
 
 
-def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> None:
+def assert_a_waiting_batch_survives(name: str) -> None:
     cluster = Cluster(2, "--memory", "1GiB")
     coordinator = cluster.coordinator()
     write_deltalake(TABLE, edges(4_000_000))
     batch = cluster.batch({"name": "parts", "algorithm": "cc"})
     cluster.start("submit", "g", batch, "--await-load", "2m", "--key", "night")
-    load = cluster.start("load", "g", "--edges", TABLE)
+    load = cluster.start("load", "g", "--edges", SCRATCH / name)
     until("the batch to be accepted", cluster.jobs, 90, step=0.02)
     write_deltalake(TABLE, edges(10), mode="append")
     cluster.kill(coordinator)
@@ -31,3 +31,11 @@ def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> N
     assert job["state"] == "done", f"the load succeeded, and its batch failed: {job['error']}"
     versions = cluster.json("graphs")[0]["source"]["versions"]
     assert versions == {str(TABLE): 0}, f"the load began at version 0, and has read {versions}"
+
+
+def test_a_waiting_batch_survives_the_leader_although_its_table_has_grown() -> None:
+    assert_a_waiting_batch_survives(TABLE.name)
+
+
+def test_so_does_one_whose_table_is_named_by_a_pattern() -> None:
+    assert_a_waiting_batch_survives("tab*")

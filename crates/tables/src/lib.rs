@@ -13,6 +13,7 @@
 
 mod ambiguities;
 mod checks;
+mod closed;
 mod csv;
 mod edge_columns;
 mod extents;
@@ -105,8 +106,14 @@ pub struct Input {
     pub allow_unmarked: bool,
     /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
     pub roots: Option<Vec<String>>,
+    /// Paths of which nothing may be read.
+    pub closed: Vec<String>,
+    /// Whether links are read as they are spelled even within the `roots`, as they are without any.
+    pub keeps_links: bool,
     /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
     pub wants_contents: bool,
+    /// The [versions](Plan::versions) of an earlier plan. Those tables are read as they were then, unless a path names a version.
+    pub pinned: BTreeMap<String, i64>,
 }
 
 /// How to read a text file that has no header.
@@ -131,7 +138,7 @@ impl std::str::FromStr for MissingHeader {
 }
 
 /// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
-pub const READERS_VERSION: u32 = 4;
+pub const READERS_VERSION: u32 = 5;
 
 /// The type of a graph's ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -5,9 +5,9 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Result};
 use phantom_catalogue::Change;
-use phantom_protocol::{Milestones, NodeHello, Order, RunId};
+use phantom_protocol::{ClusterId, Milestones, NodeHello, Order, RunId};
 use tracing::warn;
 
 use super::Cluster;
@@ -31,6 +31,14 @@ pub enum Access {
     Write,
 }
 
+/// The refusal of new work that the nodes could not give back.
+pub fn no_room_in_tails() -> Error {
+    ErrorKind::Unavailable.because(
+        "the nodes' disks are too full to keep a copy of the catalogue, so no new work is confirmed; remove old jobs or \
+         snapshots with `phantom rm`, or have the operator free a disk or add a machine",
+    )
+}
+
 impl Cluster {
     pub fn history(&self) -> &History {
         &self.history
@@ -51,6 +59,18 @@ impl Cluster {
         doubt.map_or(Ok(()), |reason| Err(ErrorKind::Unavailable.because(reason)))
     }
 
+    /// Sets how many bytes of new work the keepers can take.
+    pub fn note_room_in_tails(&mut self, room: u64) {
+        if std::mem::replace(&mut self.room_in_tails, room) > 0 && room == 0 {
+            warn!("no node has room for a copy of the catalogue, so no work is taken or ends until one has");
+        }
+    }
+
+    /// Fails unless the keepers can take so many `bytes`.
+    pub fn check_room_in_tails(&self, bytes: u64) -> Result<()> {
+        if bytes <= self.room_in_tails { Ok(()) } else { Err(no_room_in_tails()) }
+    }
+
     /// See [`History::check_not_lost`].
     pub fn check_not_lost(&self) -> Result<()> {
         let lists_nothing =
@@ -69,6 +89,7 @@ impl Cluster {
         if hello.cluster != Some(self.tables.root.cluster()) && hello.is_unbound() {
             hello.cluster = None;
             hello.stamp = None;
+            hello.drained_at = None;
             hello.milestones = Milestones::default();
         }
     }
@@ -93,6 +114,13 @@ impl Cluster {
     /// See [`History::review_touch`].
     pub fn review_touch(&mut self) {
         self.history.review_touch(&mut self.tables.root, &mut self.cx);
+    }
+
+    /// See [`History::note_successor`].
+    pub(super) fn note_successor(&mut self, cluster: ClusterId) {
+        if cluster == self.tables.root.cluster() {
+            self.history.note_successor(&mut self.tables.root, &mut self.cx);
+        }
     }
 
     /// Notes that a node has been seen not to run.
@@ -149,6 +177,9 @@ impl Cluster {
         let up = roster.up().filter_map(|node| attendee(roster, node));
         let are_back = self.members.is_assembled();
         let has_room = !self.tables.room.is_exhausted;
+        let may_vote = |&node: &NodeId| !roster.process(node).spot && !roster.is_draining(node);
+        let nodes = roster.up().chain(roster.down()).filter(may_vote).count();
+        self.history.take_census(nodes as u32, self.tables.tokens.iter().next().is_some());
         self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
         let is_ambiguous = self.tables.root.latest_stamp().is_some_and(|it| roster.would_seem_drained(it));
         if is_ambiguous && self.history.is_sound() {

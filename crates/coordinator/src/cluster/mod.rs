@@ -47,6 +47,7 @@ mod moves;
 mod nodes;
 mod pieces;
 mod precautions;
+mod refusals;
 mod repeated_loads;
 mod restless;
 mod sides;
@@ -65,14 +66,14 @@ use phantom_api::{Result, Status};
 use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, RunId, Term};
 
-pub use self::history::Access;
+pub use self::history::{Access, no_room_in_tails};
 use self::restless::Restless;
 use crate::Config;
 use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
 use crate::history::{History, Setting};
-use crate::membership::{Coordinators, Membership};
+use crate::membership::{Coordinators, Membership, Need};
 use crate::permits::Permits;
 use crate::replication::Replication;
 use crate::runs::Runs;
@@ -119,6 +120,8 @@ pub struct Cluster {
     awaits_loads_since: Option<Duration>,
     /// The latest visible stamp, and the bytes that have been written since its write.
     unstamped: (Option<RunId>, usize),
+    /// How many bytes of new work the keepers can take.
+    room_in_tails: u64,
     /// The stamp of the [large write](Self::awaits_large_write) for which new work waits.
     large_write: Option<RunId>,
     /// Whether a node has listed garbage while there was doubt about the catalogue.
@@ -126,7 +129,7 @@ pub struct Cluster {
     /// Whether a failure has spared some runs, and so has not ended the epoch.
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
-    needing_slow_nodes: BTreeSet<slow::Need>,
+    needing_slow_nodes: BTreeSet<Need>,
 }
 
 impl Cluster {
@@ -170,6 +173,7 @@ impl Cluster {
             reviewed_at: now,
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
+            room_in_tails: u64::MAX,
             large_write: None,
             has_spared_garbage: false,
             is_epoch_overdue: false,
@@ -218,7 +222,8 @@ impl Cluster {
     /// Whether clients can be answered. Before the nodes are back, every output would look lost.
     pub fn is_assembled(&self) -> bool {
         let has_waited = self.members.is_assembled() && !self.members.may_follow_another(&self.coordinators);
-        has_waited || self.members.roster().count() == 0
+        let is_founding = self.history.is_founding();
+        (has_waited && !is_founding) || self.members.roster().count() == 0
     }
 
     /// Fails for good once a node has shown that the catalogue has gone back.
@@ -256,7 +261,7 @@ impl Cluster {
         self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
-        self.members.announce_readiness(|members| self.replication.is_rebuilding(members), &mut self.cx);
+        self.announce_readiness();
         self.drop_vacated_layouts();
         if self.members.review_health(&mut self.cx) {
             self.update_ring();

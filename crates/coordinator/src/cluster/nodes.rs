@@ -27,6 +27,10 @@ impl Cluster {
             Hello::Standby(process) => {
                 return self.coordinators.connect(session, process, &mut self.cx);
             }
+            Hello::Successor(cluster) => {
+                self.note_successor(cluster);
+                return self.cx.hang_up(session);
+            }
             Hello::Node(hello) => hello,
         };
         self.coordinators.note_own_caller(&hello.process.id);
@@ -44,6 +48,7 @@ impl Cluster {
                 self.cx.hang_up(session);
             }
             None if self.members.roster().was_drained(&hello) => {
+                self.members.dismiss(&hello.process.id);
                 self.cx.send(session, Order::Retire);
                 self.cx.hang_up(session);
             }
@@ -87,7 +92,8 @@ impl Cluster {
                 self.cx.send(session, Order::Found(found));
             }
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
-            Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::Permit(_) => {}
+            Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
+            Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
@@ -147,6 +153,10 @@ impl Cluster {
         let Some(session) = self.members.roster().session_of(node) else { return };
         self.cx.hang_up(session);
         self.forget_leaving(node);
+        let only_stored = self.members.only_stores(node);
+        if only_stored {
+            self.note_failure_to_store(node);
+        }
         let repeats = self.runs.count_failure(node);
         let was_bypassed = self.members.bypassed().contains(&node);
         let bypassed = if was_bypassed { self.settle_hedge() } else { BTreeSet::new() };
@@ -155,7 +165,7 @@ impl Cluster {
             self.go_on_without(&[node]);
         }
         let was_withholding = self.members.withholds(node);
-        self.members.note_failure(node, was_engaged || was_bypassed, repeats);
+        self.members.note_failure(node, (was_engaged && !only_stored) || was_bypassed, repeats);
         self.members.pause(SETTLING);
         self.replication.remove_node(node, was_withholding);
         self.review_history();
@@ -166,7 +176,7 @@ impl Cluster {
 
     pub(super) fn update_ring(&mut self) {
         self.cx.wake_scheduler();
-        let change = self.members.update_ring();
+        let change = self.members.update_ring(|node| self.runs.refusals_by(node));
         if let RingChange::LostEngagedNodes(nodes) = &change {
             self.go_on_without(nodes);
         }
@@ -267,8 +277,11 @@ impl Cluster {
         self.review_held_commits();
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
+        let is_refusal = self.note_refusal(node, &fault);
         if let Fault::Disk(address, reason) = fault {
             self.on_disk_fault(&address, &reason);
+        } else if is_refusal {
+            self.update_ring();
         }
     }
 

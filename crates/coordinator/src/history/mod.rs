@@ -12,11 +12,13 @@
 //! - [`pending`] says which answers must wait for a write;
 //! - [`sequel`] says whether what a keeper gives back is a later state of the catalogue;
 //! - [`strangers`] tells a new cluster from one that has lost its catalogue altogether;
+//! - [`census`] has a restored catalogue wait for those who may have voted since its backup;
 //! - [`touch`] shows that a leader with the embedded store has not been replaced.
 //!
 //! The rules are the same for both stores. The embedded one is on one machine, its *host*, so each write must also be kept
 //! elsewhere. And that store is old only if the host's disk is, so until it is seen to have gone back no other disk is suspected.
 
+mod census;
 mod keepers;
 mod pending;
 mod proof;
@@ -39,10 +41,13 @@ use bytes::Bytes;
 use phantom_api::{ErrorKind, Process, Result};
 use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{Order, RunId};
+use phantom_transport::Address;
 use tracing::{info, warn};
 
+use self::census::Census;
 pub use self::keepers::{Content, Part};
 pub use self::pending::{Condition, Pending, Scope};
+pub use self::proof::TIME_TO_CALL;
 use self::quorum::Quorum;
 pub use self::release::{Commit, Release};
 pub use self::sequel::{Descent, Sequel};
@@ -75,9 +80,12 @@ pub struct Setting {
     /// Where that runs.
     pub place: Voter,
     pub folder: String,
+    /// Where nodes reach it.
+    pub address: Address,
     /// On how many machines everything is stored.
     pub copies: usize,
     pub failure_timeout: Duration,
+    pub founding_wait: Duration,
 }
 
 impl Setting {
@@ -85,8 +93,10 @@ impl Setting {
         Self {
             place: Voter::of(&config.process),
             folder: config.process.dir.clone(),
+            address: config.address.clone(),
             copies: config.copies,
             failure_timeout: config.failure_timeout,
+            founding_wait: config.founding_wait,
         }
     }
 }
@@ -129,11 +139,14 @@ pub struct History {
     turnout: Turnout,
     strangers: Strangers,
     touch: Touch,
+    census: Census,
     setting: Setting,
     /// Whether the store is apart from the coordinator's machine.
     is_shared: bool,
     /// Whether the catalogue is known to have gone back or been moved, and has not been sound since.
     is_recovering: bool,
+    /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
+    is_founding: bool,
     /// Its [`HOME`] when this leader took over.
     last_home: Option<Bytes>,
     took_over_at: Duration,
@@ -164,6 +177,12 @@ impl History {
         let place = Some(&self.setting.place).filter(|_| !self.is_shared)?;
         let mut voters = self.quorum.sets().iter().rev().flat_map(Voters::iter);
         voters.find(|voter| voter.machine == place.machine).or(Some(place))
+    }
+
+    /// The host's machine, unless the cluster has come down to that one.
+    pub fn machine_to_outlast(&self) -> Option<&str> {
+        let machine = self.host()?.machine.as_str();
+        self.quorum.sets().last()?.iter().any(|voter| voter.machine != machine).then_some(machine)
     }
 
     /// Whether this node may not leave yet. Once a list of voters without it is acknowledged, other keepers have taken its place too.
@@ -268,9 +287,11 @@ impl History {
             quorum: Quorum::new(listed, root.latest_stamp()),
             turnout: Turnout::default(),
             strangers: Strangers::default(),
-            touch: Touch::default(),
+            touch: Touch::new(contents),
+            census: Census::default(),
             setting,
             is_shared: false,
+            is_founding: false,
             is_recovering: contents.contains_key(RECOVERING),
             last_home: contents.get(HOME).cloned(),
             took_over_at: cx.now(),
@@ -288,6 +309,7 @@ impl History {
     /// original may still have its leader.
     pub fn note_store(&mut self, is_shared: bool, cx: &mut Context) {
         self.is_shared = is_shared;
+        self.record_address(cx);
         let home =
             Bytes::from(serde_json::json!([self.setting.place.machine, self.setting.folder]).to_string());
         if is_shared || self.last_home.as_ref() == Some(&home) {
@@ -361,6 +383,8 @@ impl History {
         cx: &mut Context,
     ) {
         self.turnout.review(up, cx.now(), PATIENCE, self.setting.failure_timeout);
+        self.is_founding = root.milestones().first_use.is_none()
+            && cx.now() < self.took_over_at + self.setting.founding_wait;
         if let Standing::Unproven(testimonies) = &self.standing
             && are_back
             && !self.may_yet_hear_strangers(root, cx.now())
@@ -372,6 +396,9 @@ impl History {
         if self.strangers.machines() > 0 && self.own_machines() >= self.setting.copies {
             self.strangers.forget_silent(cx.now());
         }
+        if self.is_sound() {
+            self.census.review(root);
+        }
         if self.is_sound() && root.is_stamp_due() {
             self.stamp(root, cx);
         }
@@ -380,7 +407,8 @@ impl History {
             self.list_voters(root, cx);
         }
         let doubt = self.find_doubt();
-        if let Some(reason) = doubt.as_ref().filter(|_| are_back && doubt != self.doubt) {
+        if let Some(reason) = doubt.as_ref().filter(|_| are_back && !self.is_founding && doubt != self.doubt)
+        {
             warn!(reason, "the leader waits");
         }
         self.doubt = doubt;
@@ -500,6 +528,7 @@ impl History {
         if !self.quorum.is_stepping() {
             info!(voters = self.quorum.names().len(), "the voters have changed");
         }
+        self.census.call_roll(root);
         self.quorum.note_listed(root.draw_stamp(cx));
         self.turnout.send_stamp(|_| true, root, cx);
     }

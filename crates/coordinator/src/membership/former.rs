@@ -2,6 +2,7 @@
 //!
 //! A drained node exits, and most supervisors start it again. If it were then given copies, the operator who has been told
 //! that it holds nothing would switch it off with them. So it joins again only with a blank folder, or under another name.
+//! Its folder remembers the drain too. If a restored catalogue does not, the node joins only to be drained again.
 
 use phantom_protocol::{NodeHello, RunId};
 use phantom_storage::Object;
@@ -16,7 +17,7 @@ const MOST_REMEMBERED: usize = 4096;
 
 /// Whether a node has the folder with which it left. A catalogue that has been restored may not know that it has had another since.
 pub(super) fn is_of_same_folder(record: &NodeRecord, hello: &NodeHello) -> bool {
-    hello.cluster.is_some() && hello.stamp <= record.last_stamp
+    hello.cluster.is_some() && hello.drained_at.or(hello.stamp) <= record.last_stamp
 }
 
 impl Roster {
@@ -45,6 +46,11 @@ impl Roster {
         })
     }
 
+    /// The catalogue's latest stamp when this node left, unless this leader has seen for itself that it has not joined since.
+    pub fn unconfirmed_departure(&self, name: &str) -> Option<RunId> {
+        self.former.get(name)?.last_stamp.filter(|_| !self.dismissed.contains(name))
+    }
+
     /// Whether a node that is up would be taken for its drained predecessor, if this were its latest stamp.
     pub fn would_seem_drained(&self, stamp: RunId) -> bool {
         self.iter().any(|(_, node)| node.session.is_some() && node.record.last_stamp == Some(stamp))
@@ -66,11 +72,13 @@ impl Roster {
         }
         record.left = Some((departure, cx.timestamp()));
         cx.write(record.put());
+        self.dismissed.insert(record.key());
         self.former.insert(record.key(), record);
         if self.former.len() > MOST_REMEMBERED {
             let oldest =
                 self.former.values().min_by_key(|it| it.left.map(|(_, at)| at)).expect("there are many");
             cx.write(oldest.delete());
+            self.dismissed.remove(&oldest.key());
             self.former.remove(&oldest.key());
         }
     }
@@ -80,6 +88,11 @@ impl Membership {
     /// Whether this leader does not know what a node has. It has never heard the node, or has given it up.
     pub fn has_unseen_disk(&self, name: &str) -> bool {
         self.roster.named(name).and_then(|node| self.roster.get(node)).is_none_or(Node::is_unheard)
+    }
+
+    /// Notes that a node has called with the folder that was drained.
+    pub fn dismiss(&mut self, name: &str) {
+        self.roster.dismissed.insert(name.into());
     }
 
     /// Records that nothing is needed of a node that was given up.

@@ -29,6 +29,8 @@ pub struct Roster {
     sessions: BTreeMap<SessionId, NodeId>,
     /// The records of the nodes that [have left](super::former), by name.
     pub(super) former: BTreeMap<String, NodeRecord>,
+    /// Those of them that this leader has told to go.
+    pub(super) dismissed: BTreeSet<String>,
     /// What a typical link between hosts carries, in bytes a second, once that has been measured.
     pub(super) link_speed: Option<f64>,
 }
@@ -181,7 +183,8 @@ impl Roster {
         let machines = BTreeSet::from_iter(present.iter().map(|record| record.process.machine.clone()));
         let former = former.into_iter().map(|record| (record.key(), record)).collect();
         let nodes = (0..).map(NodeId).zip(present.into_iter().map(Node::new)).collect();
-        let mut roster = Self { nodes, sessions: BTreeMap::new(), former, link_speed: None };
+        let mut roster =
+            Self { nodes, sessions: BTreeMap::new(), former, dismissed: BTreeSet::new(), link_speed: None };
         machines.iter().for_each(|machine| roster.label(machine));
         roster
     }
@@ -231,7 +234,9 @@ impl Roster {
             self.record_of(&hello.process.id).filter(|it| !is_given_up(it)).and_then(|it| it.last_stamp);
         // One that was given up in the middle of its drain goes on with that, if it has its folder.
         let former = self.former.remove(&hello.process.id).filter(|record| is_of_same_folder(record, hello));
-        let draining = known.is_some_and(|id| self.is_draining(id)) || former.is_some_and(|it| it.draining);
+        let draining = known.is_some_and(|id| self.is_draining(id))
+            || former.is_some_and(|it| it.draining)
+            || hello.drained_at.is_some();
         let came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
         let record = NodeRecord {
             process: hello.process.clone(),
@@ -249,6 +254,7 @@ impl Roster {
         let node = self.nodes.entry(id).or_insert_with(|| Node::new(record.clone()));
         node.note_greeting(hello, now);
         let earlier = std::mem::replace(&mut node.record, record);
+        node.drained_at = hello.drained_at;
         node.came_back_blank = came_back_blank;
         node.connect(session, hello, now);
         self.sessions.insert(session, id);

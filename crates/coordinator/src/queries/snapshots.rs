@@ -139,13 +139,28 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
         return Err(failure.error.clone());
     }
     if let Some(outcome) = view.outcome_of(request.ticket.as_ref()) {
-        return made_by(view, &request.load, outcome).map(|graph| Some(api::Load::Done { graph }));
+        return made_by(view, &request.load, outcome).map(|graph| Some(repeat_status(view, graph)));
     }
     view.check_is_new(request.ticket.as_ref())?;
     if repeatable(view, name, user.as_deref()).is_none() && !interrupted::keeps_its_name(view, request) {
         check_may_take_name(view, name, user.as_deref(), None)?;
     }
     Ok(None)
+}
+
+/// How far a load is that repeats a snapshot. Like any other, it is done only when that is on two machines.
+pub fn repeat_status(view: View, graph: Graph) -> api::Load {
+    let View { replication, members, .. } = view;
+    let lacks_a_copy = |id| {
+        let mut objects = replication.objects_of(id).filter(|&object| replication.lists(object));
+        view.presence_of(id) == Presence::Here
+            && objects.any(|object| !replication.is_durable(object, members))
+    };
+    if view.tables.snapshots.named(&graph.name).is_ok_and(|snapshot| lacks_a_copy(snapshot.id())) {
+        let reason = "the snapshot is there, and the load waits until all of it is on two machines again";
+        return api::Load::Loading { progress: 1.0, waiting: Some(reason.into()) };
+    }
+    api::Load::Done { graph }
 }
 
 /// The load that the request with this key began, or follows.
@@ -219,7 +234,11 @@ pub fn ended_load(view: View, request: &LoadRequest, ticket: &Ticket) -> Option<
     let outcome = view.outcome_of(Some(ticket)).or_else(|| view.check_is_new(Some(ticket)).err().map(Err))?;
     Some(match view.tables.snapshots.listed().find(|snapshot| snapshot.key == request.key) {
         Some(snapshot) => Ok(graph(view, snapshot, request.user.as_deref())),
-        None => made_by(view, request, outcome),
+        None => match made_by(view, request, outcome).map(|graph| repeat_status(view, graph)) {
+            Ok(api::Load::Done { graph }) => Ok(graph),
+            Ok(api::Load::Loading { .. }) => return None,
+            Err(error) => Err(error),
+        },
     })
 }
 
@@ -374,7 +393,9 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
 pub fn graph(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Graph {
     // Earlier releases kept one row for each edge, and did not record it.
     let rows = snapshot.graph.rows.max(snapshot.graph.edges);
-    let mut graph = Graph { lost: view.is_lost(snapshot.id()), rows, ..snapshot.graph.clone() };
+    let lost = view.is_lost(snapshot.id());
+    let may_return = lost && view.presence_of(snapshot.id()) != Presence::Gone;
+    let mut graph = Graph { lost, may_return, rows, ..snapshot.graph.clone() };
     if !snapshot.may_be_removed_by(user) {
         let rights = rights::to_snapshot(view, user, snapshot);
         for columns in [&mut graph.columns, &mut graph.edge_columns] {

@@ -11,7 +11,7 @@ const IN_2027: u64 = 1_800_000_000_000;
 
 impl Rig {
     /// Every process restarts, the coordinator on this catalogue.
-    fn cut_power(&mut self, catalogue: Contents, term: u64, config: Config) {
+    pub(super) fn cut_power(&mut self, catalogue: Contents, term: u64, config: Config) {
         self.sessions.fill(SessionId(0));
         self.leases.clear();
         self.lead_on(catalogue, term, config);
@@ -23,7 +23,7 @@ impl Rig {
         self.greet(node, NodeHello { cluster: Some(ClusterId(77)), stamp, milestones, ..self.hello(node) });
     }
 
-    fn issue_token(&mut self, user: &str, hash: &str) {
+    pub(super) fn issue_token(&mut self, user: &str, hash: &str) {
         self.act(|cluster| {
             cluster.put_token(api::Token { user: user.into(), hash: hash.into() });
             cluster.stamp();
@@ -71,6 +71,27 @@ fn a_node_that_was_lost_with_the_catalogue_makes_no_cluster_before_running_nodes
         }
         rig.change_leader();
         rig.rejoin(0..1);
+    }
+}
+
+#[test]
+fn nor_does_a_whole_rack() {
+    for (address, seconds) in [("127.0.0.1:1", 0), ("head:1", config().failure_timeout.as_secs() as u32)] {
+        for survivor_calls in [false, true] {
+            let mut rig = Rig::new(5, None);
+            let founding_wait = crate::founding_wait(&address.into(), config().failure_timeout);
+            rig.cut_power(Contents::new(), 1, Config { seed: 2, founding_wait, ..config() });
+            (0..3).for_each(|node| rig.start_with_empty_disk(node));
+            rig.wait(seconds);
+            assert!(!rig.cluster.is_assembled() && rig.cluster.check(Access::Read).is_err());
+            if survivor_calls {
+                rig.leases.insert(4, Duration::ZERO);
+                rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+            }
+            rig.wait(2);
+            assert!(rig.cluster.is_assembled());
+            assert_eq!(rig.cluster.check(Access::Write).is_err(), survivor_calls);
+        }
     }
 }
 
@@ -299,4 +320,21 @@ fn two_old_disks_and_a_dead_machine_look_as_if_nothing_had_been_written() {
         greetings
     });
     assert_eq!(greetings[0], greetings[1]);
+}
+
+#[test]
+fn a_node_that_is_blank_beside_a_blank_catalogue_is_ready_only_if_no_older_one_calls() {
+    for is_replacement in [false, true] {
+        let mut rig = Rig::new(5, None);
+        rig.cut_power(Contents::new(), 1, Config { seed: 2, started_at: IN_2027, ..config() });
+        rig.ready.clear();
+        rig.start_with_empty_disk(0);
+        for _ in 0..15 {
+            rig.wait(1);
+            if is_replacement {
+                rig.call_from_cluster_of(4, Milestones::LONG_AGO);
+            }
+        }
+        assert_eq!(rig.ready.is_empty(), is_replacement);
+    }
 }

@@ -49,12 +49,14 @@ mod pieces;
 mod precautions;
 mod pretended;
 mod proofs;
+mod quarantine;
 mod quotas;
 mod racks;
 mod real_nights;
 mod reloads;
 mod repair;
 mod repeated_loads;
+mod restores;
 mod runs;
 mod set_aside;
 mod setbacks;
@@ -128,6 +130,7 @@ fn config() -> Config {
         copies: 2,
         failure_timeout,
         longest_absence: crate::LONGEST_ABSENCE,
+        founding_wait: Duration::ZERO,
         abandoned_term: 0,
         is_restless: false,
         seed: 1,
@@ -197,6 +200,8 @@ struct Rig {
     silent: Range<usize>,
     /// The nodes whose disks hang.
     hung: Vec<usize>,
+    /// The nodes that say that their disks have no room.
+    full: Vec<usize>,
     /// The nodes that have been called ready.
     ready: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
@@ -256,6 +261,7 @@ impl Rig {
             spots: 0..0,
             silent: 0..0,
             hung: Vec::new(),
+            full: Vec::new(),
             ready: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),

@@ -5,6 +5,7 @@ use super::*;
 impl Rig {
     /// A node's disk refuses to store the answer of a new job, which then ends without it.
     fn fill_disk(&mut self, node: usize) {
+        self.full.push(node);
         self.submit_to("g", vec![lone(0, "a")], 1);
         self.fail(node, Fault::Disk(address(node), "the disk is full".into()));
         self.wait(3);
@@ -12,7 +13,7 @@ impl Rig {
         self.wait(3);
     }
 
-    fn left_out(&self) -> Vec<String> {
+    pub(super) fn left_out(&self) -> Vec<String> {
         let nodes = self.cluster.status().nodes.into_iter();
         nodes.filter(|node| node.left_out.is_some()).map(|node| node.process.id).collect()
     }
@@ -113,6 +114,19 @@ fn the_last_machine_of_a_rack_sits_out_only_for_several_cuts_and_keeps_its_copie
 }
 
 #[test]
+fn the_default_quota_counts_no_room_that_only_one_rack_has() {
+    for (rooms, room) in [([10, 10, 500, 500], 20), ([10, 500, 10, 500], 510)] {
+        let mut rig = Rig::new(4, None);
+        rig.label(&[0, 0, 1, 1]);
+        for (node, bytes) in rooms.into_iter().enumerate() {
+            let free_space = Some(phantom_storage::FreeSpace { device: 0, bytes });
+            rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+        }
+        assert_eq!(crate::queries::users::room(rig.cluster.view()), Some(room));
+    }
+}
+
+#[test]
 fn the_room_for_copies_is_that_of_ordinary_machines_even_while_one_is_down() {
     for (rooms, total) in [([10, 10, 10, 900], 30), ([10, 20, 300, 0], 330)] {
         let mut rig = Rig::new(4, None);
@@ -176,4 +190,26 @@ fn a_lost_machines_copies_are_rebuilt_on_the_disks_that_have_room_for_them() {
         assert_eq!(rig.copies_on(0..5) == before, are_full);
         assert_eq!(rig.cluster.status().under_replicated, 0);
     }
+}
+
+#[test]
+fn nodes_that_share_a_disk_share_its_room() {
+    let copies_on_small_disks = |devices: [u64; 3]| {
+        let mut rig = Rig::new(5, None);
+        rig.change_leader();
+        for node in 0..5 {
+            rig.greet(node, NodeHello { address: format!("host:{node}").into(), ..rig.hello(node) });
+            let (device, bytes) = devices.get(node).map_or((9, 1 << 30), |&device| (device, 400));
+            let free_space = Some(phantom_storage::FreeSpace { device, bytes });
+            rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+        }
+        let members = &rig.cluster.members;
+        let nodes = members.ring().nodes();
+        let held = vec![vec![nodes[4]]; 12];
+        let mut room = members.roster().disk_room();
+        let replicas = crate::placement::replicas_within(&held, members.ring(), 2, 100, &mut room);
+        replicas.iter().flatten().filter(|node| nodes[..3].contains(node)).count()
+    };
+    assert!(copies_on_small_disks([0, 1, 2]) > 3);
+    assert_eq!(copies_on_small_disks([0, 0, 0]), 3);
 }
