@@ -22,7 +22,7 @@ The first case then ended, after 1,387 s and 698 MiB between the nodes. Its byte
 | The eight shards that are fetched together had the same two holders | They are taken from all over the manifest |
 | The manifest names the same holder first for all shards of a pair | The two take turns at columns |
 
-The first two alone, and the first three, did not bring it under 480 s. Those three have tests beside their code.
+The first two alone, and the first three, did not bring it under 480 s. Nor did all four, in one run on a host with many times as much work as cores. So no gain has been measured. The first three have tests beside their code.
 
 **Cost.** Beside a full disk those columns stay up to 5 s longer. A download's rows come in another order, which was never promised. While the client asks one holder at a time, one that freezes costs 20 s, and one whose disk hangs costs that disk's deadline.
 

@@ -17,6 +17,8 @@ With all of a cluster's traffic on one link of 4 Mbit/s, the first case then too
 **Second fix.** A keeper counts for a write as soon as it has all of that (`Keeper::goal`). After a client's write of 4 MiB or more, no new work starts until that is acknowledged (`Cluster::awaits_large_write`).
 The tests are `a_keeper_that_never_catches_up_counts_for_a_write_once_it_has_all_of_that` and `a_large_batch_starts_only_once_it_is_acknowledged_and_a_small_one_at_once`.
 
+A first version let work start as soon as a voter was late, which was after 103 s, and the case ended after 164 s. The present one has had one run, on a host with many times as much work as cores. That had not ended after 170 s.
+
 **Cost.** A user can hold their share of the memory for uploads sixteen times as long. A body that stops is given up sooner. Everybody's new work waits while a large batch goes to the keepers. Work that is running goes on.
 
 **Attempt to break it.** None yet.
