@@ -201,3 +201,41 @@ These were written as expected failures, and have lost their marks.
 | the reference's `pagerank` | With no sources it converges at once, even at a tolerance of zero. No rank changes |
 | the audit's `back_up` | It waits until paused processes stand still. No rule changed |
 | the other expected failures that lost their marks | They keep every assertion |
+
+## Since d96e0161
+
+The same check was made up to 5114ee47, by reading each change. Nothing was run. No seed or number of seeds was changed, and no existing test was newly skipped.
+
+### Looser, worst first
+
+| test | what was lost | mend |
+|---|---|---|
+| the simulation's storms, and its racks that boot late | A new cluster now waits 9 s before it takes work, but faults are still timed from the start. In three seeds of four, a `Storm`'s first fault strikes an empty cluster, and later ones may too. Nine late racks of ten boot before the load can begin. So fewer faults meet a load or a pass | Time both from the end of the wait. Strike during the wait in further runs |
+| the audit's `was_being_rebuilt_from`: repair | One holder was allowed for 30 s, and only while the count of missing copies fell. Now only a `status` that has the machine down is judged, and with none the excuse holds. So once a machine is back with an empty disk, repair may stand still until the audit gives up after 300 s. A count that goes up and down also passes for progress | Judge every `status` from the loss until the cluster is whole. Count only a new lowest figure since the last fault |
+| the same: who is named | A copy in reach had to be named after 3 s. One that came after the loss, or within 3 s before it, now need not be. The case "a holder in reach is not named" has a later outage to match. A leader that forgets a repaired copy passes, unless a rack was struck | Demand its name after `REPAIR_SECONDS`, and excuse no copy from before the loss |
+| the audit's `no_more_groups_than_were_asked_for` | Each absence of a node excuses the passes that span it or begin within 1 s of its end. A crash loop kills every 0.3 to 1.5 s, so the timeline is hardly judged during one. The old rule was never seen to fail, and no waiver is counted | Count the waivers, and bound the groups that begin between two absences |
+| the simulation's `keepers_on_bad_disks` | Its batch may be refused whenever no node counts as well, even if one has a sound disk and only may lack a base. The batch is tiny and would fit a reserve, so a needless refusal passes, and may last 120 s after healing. Demanding a confirmation that no keeper could hold was wrong | Allow the refusal only if no node that is up has a base and room, or room for a base |
+| the audit's `done_means_on_two_machines` | A job that was never seen with two holders passes if it ended up to 1 s after the loss. The lost machine must have had each part on its disk. A commit that did not wait for that machine's word passes in that second | Allow no slack for `ended_at` beyond what a sound commit is measured to need |
+| the simulation's `faltering_rack`, which is new | As first written, it demanded both racks 6 s after the rack was sound. It now waits for repair, with only the run's limit. Seed 7 no longer meets [a rest that begins after the disk is sound](bugs/sound-rack-left-out-of-commit.md), which was not mended. One batch of 36 in a quarantine suffices | Submit after 6 s, and demand two racks of the new results only. Keep seed 7 as an expected failure until it passes |
+| the simulation's `Workload::end` | It empties the disk of a node that has exited on the damaged machine, if a drain of it was ever asked for, even a refused one. A node that wrongly takes itself for drained passes, and its garbage is not counted | Record only drains that took effect, and demand that an old disk was put back since |
+
+### No looser, but able to pass without showing the fix
+
+| test | how it can pass | mend |
+|---|---|---|
+| `test_full_disks_write_has_no_tail.py` | It is stricter, and has lost its mark. But any error, or 10 s without an answer, counts as the refusal | Look for "too full to keep a copy" |
+| `test_replaced_coordinator_still_answers.py`: its new case | It passes at the first try that fails or takes 5 s | Demand a positive exit code |
+| the tests of slow links that use `trouble` | A silent hang now fails, unless any links together carry 1 MB in 40 s | Count only the slow link |
+
+### As strict, or stricter
+
+| tests | why |
+|---|---|
+| the audit's faults of racks | Stricter: a rack stays out until every result has two other holders, and each `status` that has it down must admit the lack |
+| the audit's `rot`, `old_catalogue`, siege and planted bugs | They bear with files that change, stop when told to, or follow the code. The faults are the same |
+| the simulation's oracle, `tail_rots` and both starts of the racks; `waits`; `copies`; `test_reruns.py` | Stricter. Two copies must also be among the files that are present, besides the old check |
+| the simulation's `follow_export` | It briefly excused an export that was given up. That was undone, and the bug mended |
+| `sitting_out`: a full disk | It now says that it has no room. The assertions are the same, and `quarantine.rs` has the disk that recovers |
+| `test_growing_table_fails_waiting_batch.py`, `test_new_leader_fails_all_hung_disks.py`, `test_export_folder_can_be_taken.py` | Stricter: the first two can no longer end without asserting, and the third demands the refusal's words |
+| `test_load_root_opens_closed_columns.py` | Its old case passes in `tests/api/grants.rs`, by seven paths. Two other cases are expected to fail |
+| `test_real_s3.py`; the reference's `char(n)`; the other rigs; the two Python tests that lost their marks | They keep every assertion |
