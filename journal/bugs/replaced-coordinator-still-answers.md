@@ -1,6 +1,6 @@
 # A coordinator that has been replaced still answers from its old catalogue
 
-**State:** mended. **Found by** an independent attempt to break the fixes for the catalogue.
+**State:** mended, but open for a clone. **Found by** an independent attempt to break the fixes for the catalogue.
 
 **How it shows.** The embedded catalogue's coordinator freezes, and another is started on an empty folder. When the first wakes, a token that was revoked since works there, later jobs do not exist, and its backups lack those writes.
 
@@ -16,7 +16,8 @@
 calls there. The old leader then draws that stamp, unless half of the voters are still with it, so a mere copy cannot stop the original. The second sandboxed test fails on the build before.
 An old leader that reaches the nodes' machines, but that its successor cannot reach, still sees just what it would if the nodes were stopped.
 
-**A clone.** A copy of the folder with the same machine name and path passed for a restart, so half of the voters could vouch for it by their leases while the original had the other half. Leases now count only at the same address
+**A clone.** A copy of the folder with the same machine name and path passes for a restart, so half of the voters can vouch for it by their leases while the original has the other half. Counting leases only at the same address was tried and undone:
+an independent test showed that a coordinator which restarts at a new address, with one of two machines dead, then serves nothing (P28). The nodes look the same in both cases. The test is expected to fail
 (`half_with_a_lease_cannot_vouch_for_a_clone_that_listens_elsewhere` in `cluster/tests/restores.rs`).
 
 **Attempt to break it.** An independent test tried paused, blank, old and moved coordinators, and found nothing.

@@ -19,6 +19,9 @@ def test_a_large_batch_waits_while_every_disk_is_full_and_nothing_confirmed_is_l
     until("the nodes", lambda: "2 of 2 nodes are up" in client.attempt("status").stdout)
     for name in ("old", "g"):
         client.run("load", name, "--edges", write_file("src,dst\n1,2\n"))
+    client.user("ann")
+    early = ["submit", "g", client.batch({"name": "early", "algorithm": "cc"}), "--key", "early", "--wait"]
+    client.run(*early)
     for machine in "ab":
         with open(SCRATCH / machine / "filler", "wb") as filler:
             os.write(filler.fileno(), bytes(16 << 20))
@@ -33,6 +36,8 @@ def test_a_large_batch_waits_while_every_disk_is_full_and_nothing_confirmed_is_l
     shutil.rmtree(SCRATCH / "coordinator-0")
     cluster.start_coordinator(0, "head")
     assert [graph["name"] for graph in client.json("graphs")] == ["g"]
+    client.run(*early)
+    client.run("token", "issue", "ann")
 
     for machine in "ab":
         (SCRATCH / machine / "filler").unlink()

@@ -78,6 +78,8 @@ pub struct Leadership {
     has_answered: AtomicBool,
     /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
+    /// The stamp of the last write that [added](Self::add) something. It too changes only under that lock.
+    last_addition: Mutex<Option<RunId>>,
     /// Each node that has called shares it until it is let in or turned away. It is granted in order of arrival, so whoever takes
     /// it alone comes after those nodes, and waits for no later ones.
     pub greetings: tokio::sync::RwLock<()>,
@@ -178,6 +180,7 @@ impl Leadership {
             acknowledgement: Notify::new(),
             has_answered: AtomicBool::default(),
             not_lost: Mutex::new(Ok(())),
+            last_addition: Mutex::default(),
             greetings: Default::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),

@@ -195,14 +195,19 @@ impl Coordinator {
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }
 
+    /// A right that `replaces` another takes that one away, which must work on full disks too.
     async fn give_right(
         &self,
         body: &(impl Serialize + Sync),
+        replaces: bool,
         give: impl FnOnce(&mut Cluster) -> Result<String>,
     ) -> Result<String> {
         let ticket = self.ticket(Subject::Administration, body);
         let once = |cluster: &mut Cluster| cluster.answer_once(ticket.as_ref(), give);
-        self.leadership()?.add(bytes_of_write([]), stamped(once)).await
+        match replaces {
+            true => self.leadership()?.change(once).await,
+            false => self.leadership()?.add(bytes_of_write([]), stamped(once)).await,
+        }
     }
 
     async fn take_right(
@@ -360,12 +365,12 @@ impl Service for Coordinator {
             return Err(ErrorKind::NotFound.because(phantom_api::NO_REPEAT));
         }
         let is_repeat = leadership.peek(|view| view.tables.jobs.batch_with_key(&checked.key).is_some());
-        let bytes = if is_repeat { 0 } else { bytes_of_write(&checked.jobs) };
+        let bytes = bytes_of_write(&checked.jobs);
         let accept = |cluster: &mut Cluster| {
             let id = cluster.accept_once(ticket.as_ref(), checked)?;
             jobs::batch_status(cluster.view(), cluster.scheduler(), id, None)
         };
-        leadership.add(bytes, accept).await
+        if is_repeat { leadership.repeat(accept).await } else { leadership.add(bytes, accept).await }
     }
 
     async fn share_of_batch(&self, id: BatchId, user: Option<&str>) -> Result<Batch> {
@@ -550,7 +555,8 @@ impl Service for Coordinator {
     }
 
     async fn put_token(&self, token: Token, salt: String) -> Result<String> {
-        self.give_right(&(), |cluster| {
+        let replaces = self.leadership()?.peek(|view| view.tables.tokens.has_user(&token.user));
+        self.give_right(&(), replaces, |cluster| {
             cluster.put_token(token);
             Ok(salt)
         })
@@ -570,7 +576,11 @@ impl Service for Coordinator {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
             cluster.grant(grant.clone()).map(|()| String::new())
         };
-        self.give_right(&grant, give).await.map(drop)
+        let Grant { granted_by, user, pattern, .. } = &grant;
+        let replaces = self
+            .leadership()?
+            .peek(|view| view.tables.grants.get(granted_by.as_deref(), user, pattern).is_some());
+        self.give_right(&grant, replaces, give).await.map(drop)
     }
 
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()> {

@@ -15,6 +15,7 @@ use crate::history::{Attendee, History};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::Roster;
 use crate::queries::losses;
+use crate::tables::records::Departure;
 
 /// A write draws a stamp once so much has been written without one.
 const MOST_UNSTAMPED_BYTES: usize = 1 << 20;
@@ -179,7 +180,8 @@ impl Cluster {
         let has_room = !self.tables.room.is_exhausted;
         let may_vote = |&node: &NodeId| !roster.process(node).spot && !roster.is_draining(node);
         let nodes = roster.up().chain(roster.down()).filter(may_vote).count();
-        self.history.take_census(nodes as u32, self.tables.tokens.iter().next().is_some());
+        let given_up = roster.former(&[Departure::GivenUp]);
+        self.history.take_census(nodes, given_up, self.tables.tokens.iter().next().is_some());
         self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
         let is_ambiguous = self.tables.root.latest_stamp().is_some_and(|it| roster.would_seem_drained(it));
         if is_ambiguous && self.history.is_sound() {

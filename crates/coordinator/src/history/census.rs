@@ -46,9 +46,13 @@ impl Census {
 }
 
 impl History {
-    /// Notes how many `nodes` could vote, up or down, and whether any user has a token.
-    pub fn take_census(&mut self, nodes: u32, has_tokens: bool) {
-        self.census.nodes = nodes;
+    /// Notes how many `nodes` could vote, up or down, and whether any user has a token. Those that were `given_up` stay on the
+    /// roll, or one that returned would stand in for another. A catalogue that knows of it does not wait for them.
+    pub fn take_census(&mut self, nodes: usize, given_up: Vec<String>, has_tokens: bool) {
+        self.census.nodes = (nodes + given_up.len()) as u32;
+        if self.is_unproven() {
+            self.census.callers.extend(given_up);
+        }
         self.census.has_tokens = has_tokens;
     }
 

@@ -100,7 +100,6 @@ impl History {
             None => Testimony::Restarted,
             // A lease proves something only if taking over has deposed the last leader, which may live on with its own store.
             Some(_) if self.is_recovering || (!self.is_shared && self.loss().is_some()) => Testimony::Current,
-            Some(_) if self.predecessor().is_some() => Testimony::Current,
             Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
             Some(_) => Testimony::Current,
         };

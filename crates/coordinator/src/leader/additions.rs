@@ -26,6 +26,13 @@ impl Leadership {
         self.add_at_once(bytes, request).await.map(|(answer, _)| answer)
     }
 
+    /// As [`Self::add`], for a request whose addition is there already. It needs no room, unless that may never have been kept.
+    pub async fn repeat<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        let answer = self.write(request).await?;
+        let stamp = *self.last_addition.lock();
+        self.check_recoverable(stamp).map(|()| answer)
+    }
+
     /// Lets a caller in, or turns it away.
     pub fn greet(&self, session: SessionId, hello: Hello) {
         let mut state = self.state.lock();
@@ -43,7 +50,10 @@ impl Leadership {
     ) -> Result<(T, Option<RunId>)> {
         let add = |cluster: &mut Cluster| {
             cluster.check_room_in_tails(bytes)?;
-            Ok((request(cluster)?, cluster.history().visible()))
+            let answer = request(cluster)?;
+            let stamp = cluster.history().visible();
+            *self.last_addition.lock() = stamp;
+            Ok((answer, stamp))
         };
         let (answer, stamp) = self.write(add).await?;
         self.check_recoverable(stamp).map(|()| (answer, stamp))
