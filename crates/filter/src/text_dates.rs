@@ -43,6 +43,11 @@ fn is_among(word: &[u8], names: &str) -> bool {
 }
 
 fn is_in_words(text: &[u8]) -> bool {
+    // A UUID or a hash may begin as `2dec69` does.
+    let is_hex = |count| text.get(..count).is_some_and(|start| start.iter().all(u8::is_ascii_hexdigit));
+    if is_hex(10) || (is_hex(8) && matches!(text.get(8), None | Some(b'-'))) {
+        return false;
+    }
     let has_digits =
         |word: &[u8], counts: [usize; 2]| word[0].is_ascii_digit() && counts.contains(&word.len());
     let mut words = words(text);

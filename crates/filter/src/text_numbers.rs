@@ -52,6 +52,7 @@ fn amount(text: &str, point: char, separator: char) -> Option<f64> {
     let (whole, fraction) = text.split_once(point).unwrap_or((text, "0"));
     let groups = Vec::from_iter(whole.split(|mark| mark == separator || SPACERS.contains(mark)));
     let has_thousands = groups.len() == 1 || (groups.last()?.len() == 3 && !whole.starts_with('0'));
+    let has_thousands = has_thousands && text.parse::<std::net::Ipv4Addr>().is_err();
     let is_number = has_thousands && groups.iter().copied().chain([fraction]).all(is_digits);
     is_number.then(|| format!("{}.{fraction}", groups.concat()).parse().ok())?
 }

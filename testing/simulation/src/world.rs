@@ -290,10 +290,8 @@ impl World {
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
             longest_absence: phantom_coordinator::LONGEST_ABSENCE,
-            founding_wait: phantom_coordinator::founding_wait(
-                &Endpoint::address(endpoint.host),
-                FAILURE_TIMEOUT,
-            ),
+            // Faults are timed from the start, and would be spent on a cluster that only waits.
+            founding_wait: Duration::ZERO,
             abandoned_term: 0,
             is_restless: self.shape.is_restless,
             seed,
