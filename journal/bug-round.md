@@ -36,14 +36,17 @@ Each was an independent test on real processes. The last table says which of the
 |---|---|---|---|
 | [abandon-term-blinds-etcd-recovery](bugs/abandon-term-blinds-etcd-recovery.md) | an independent test of the operator's tools | mended | with its group |
 | [abandon-term-deletes-restored-results](bugs/abandon-term-deletes-restored-results.md) | an independent test of the operator's tools | mended | with its group |
+| [absent-client-loses-export](bugs/absent-client-loses-export.md) | the simulation, with `--away --replay 900171` | mended | no |
 | [added-standbys-get-no-nodes](bugs/added-standbys-get-no-nodes.md) | an independent test of the operator's tools | mended | no |
 | [adopted-file-overrides-partition](bugs/adopted-file-overrides-partition.md) | an independent test of the connectors | mended | with its group |
 | [aggregate-rounds-ids](bugs/aggregate-rounds-ids.md) | an independent test of an analyst's work | mended | with its group |
+| [audit-blames-second-outage](bugs/audit-blames-second-outage.md) | CI | mended | no |
 | [audit-fails-as-it-starts](bugs/audit-fails-as-it-starts.md) | CI | open |  |
 | [batch-download-keeps-stale-table](bugs/batch-download-keeps-stale-table.md) | an independent test of an analyst's work | mended | with its group |
 | [big-job-fails-small-ones](bugs/big-job-fails-small-ones.md) | an independent attempt to break the fix for small machines, which had caused it | mended | no |
 | [blank-catalogue-lists-nothing](bugs/blank-catalogue-lists-nothing.md) | a review of the known limits, and shown by an independent test | mended | with its group |
 | [blank-catalogue-overwrites-rescued-one](bugs/blank-catalogue-overwrites-rescued-one.md) | an independent test of the operator's tools | mended | with its group |
+| [blank-host-is-ready-at-once](bugs/blank-host-is-ready-at-once.md) | an independent attempt to break the fixes to readiness | mended | no |
 | [blank-node-blocks-restore](bugs/blank-node-blocks-restore.md) | an independent test of earlier leads | mended | with its group |
 | [blank-node-is-ready-too-soon](bugs/blank-node-is-ready-too-soon.md) | reading the code | mended | no |
 | [brief-double-outage-costs-checkpoint](bugs/brief-double-outage-costs-checkpoint.md) | an independent test of the known bugs | mended | yes |
@@ -57,6 +60,7 @@ Each was an independent test on real processes. The last table says which of the
 | [copied-folder-gives-two-leaders](bugs/copied-folder-gives-two-leaders.md) | an independent test of the core | mended | no |
 | [copied-up-folder-shares-catalogue](bugs/copied-up-folder-shares-catalogue.md) | a review of the known limits, and shown by an independent test | mended | with its group |
 | [copies-ignore-room](bugs/copies-ignore-room.md) | reading the code | mended | no |
+| [copy-given-up-for-unread-one](bugs/copy-given-up-for-unread-one.md) |  | mended | yes |
 | [copy-of-moved-folder-acts-on-original](bugs/copy-of-moved-folder-acts-on-original.md) | an independent attempt to break the fixes for the catalogue | mended | yes |
 | [cut-from-spot-machines-stops-cluster](bugs/cut-from-spot-machines-stops-cluster.md) | an independent test of copies, racks and drains | mended | with its group |
 | [cut-link-deletes-racks-copies](bugs/cut-link-deletes-racks-copies.md) | an independent check of clients' records | mended | yes |
@@ -64,11 +68,13 @@ Each was an independent test on real processes. The last table says which of the
 | [cut-off-rack-hides-short-copies](bugs/cut-off-rack-hides-short-copies.md) | an independent test of the operator's tools | mended | no |
 | [damaged-input-loads-silently](bugs/damaged-input-loads-silently.md) | an independent check of the known issues | mended, apart from a failed append that leaves no sign | with its group |
 | [dashboard-draws-the-wrong-ring](bugs/dashboard-draws-the-wrong-ring.md) | an independent test of the dashboard in a browser | mended | yes |
+| [dashboard-gives-up-slow-calls](bugs/dashboard-gives-up-slow-calls.md) | reading the code | mended | no |
 | [dataframe-times-are-cut](bugs/dataframe-times-are-cut.md) | an attempt to break the fixes | mended | yes |
 | [dead-disk-still-counts-as-copy](bugs/dead-disk-still-counts-as-copy.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |
+| [default-quota-counts-one-racks-room](bugs/default-quota-counts-one-racks-room.md) | reading the code | mended | no |
 | [deletes-known-by-size-and-time](bugs/deletes-known-by-size-and-time.md) | the work on proofs of input | mended | no |
 | [delta-capitals-become-null](bugs/delta-capitals-become-null.md) | an independent test of the connectors | mended | with its group |
-| [delta-char-not-padded](bugs/delta-char-not-padded.md) | an independent test of the connectors | open |  |
+| [delta-char-not-padded](bugs/delta-char-not-padded.md) | an independent test of the connectors | mended | yes |
 | [delta-local-time-read-as-utc](bugs/delta-local-time-read-as-utc.md) | an independent test of the connectors | mended | yes |
 | [diverged-etcd-never-whole](bugs/diverged-etcd-never-whole.md) | a run of the checks of the promises, and shown in the simulation | mended | no |
 | [done-result-lost-with-one-machine](bugs/done-result-lost-with-one-machine.md) | an independent test of copies, racks and drains | mended | with its group |
@@ -84,10 +90,12 @@ Each was an independent test on real processes. The last table says which of the
 | [draining-most-voters-stops-cluster](bugs/draining-most-voters-stops-cluster.md) | an independent test of the operator's tools | mended | with its group |
 | [early-job-done-in-one-rack](bugs/early-job-done-in-one-rack.md) | an independent test that followed earlier testers' leads | mended | with its group |
 | [early-load-does-not-fit](bugs/early-load-does-not-fit.md) | an independent test of the known bugs | mended | no |
+| [edge-columns-refuse-capitals](bugs/edge-columns-refuse-capitals.md) | loading one small table as spreadsheets save it | mended | no |
 | [edges-answer-from-squatted-name](bugs/edges-answer-from-squatted-name.md) | an independent test of access | mended | no |
 | [edges-never-answers-across-cut](bugs/edges-never-answers-across-cut.md) | an independent check of clients' records | mended | no |
 | [embedded-catalogue-single-copy](bugs/embedded-catalogue-single-copy.md) | a review of the known limits, and shown by an independent test | mended | with its group |
 | [embedded-old-copy-forgets-writes](bugs/embedded-old-copy-forgets-writes.md) | a review of the known limits, and shown by an independent test | mended | with its group |
+| [empty-17th-part-widens-float32](bugs/empty-17th-part-widens-float32.md) | an independent test of the connectors | mended | no |
 | [empty-etcd-leaves-no-leader](bugs/empty-etcd-leaves-no-leader.md) | an independent test of the core | mended | no |
 | [empty-pagerank-never-converges](bugs/empty-pagerank-never-converges.md) | an independent test of the algorithms | mended | no |
 | [empty-part-widens-float32](bugs/empty-part-widens-float32.md) | an independent attempt to break the fixes to input | mended | no |
@@ -95,12 +103,14 @@ Each was an independent test on real processes. The last table says which of the
 | [escaped-row-taken-for-comment](bugs/escaped-row-taken-for-comment.md) | an independent test of the clients and connectors | mended | no |
 | [estimate-ignores-joined-results](bugs/estimate-ignores-joined-results.md) | an independent test of memory and progress | mended | no |
 | [estimate-ignores-stored-rows](bugs/estimate-ignores-stored-rows.md) | an independent test of memory and progress | mended | yes |
-| [export-folder-can-be-taken](bugs/export-folder-can-be-taken.md) | the check of the promises | open |  |
+| [evicted-node-stays-ready](bugs/evicted-node-stays-ready.md) | an independent test of the operator's tools | mended | yes |
+| [export-folder-can-be-taken](bugs/export-folder-can-be-taken.md) | the check of the promises (P57, P70) | mended for other accounts on a disk, and open in S3 | no |
 | [export-footer-names-another-job](bugs/export-footer-names-another-job.md) | an independent test of an analyst's work | mended | with its group |
 | [export-replaces-adopted-files](bugs/export-replaces-adopted-files.md) | an independent test of the known issues | mended | with its group |
 | [extremes-over-both-ends-round](bugs/extremes-over-both-ends-round.md) | an attempt to break the fixes | mended | no |
 | [failed-append-loads-through-glob](bugs/failed-append-loads-through-glob.md) | an independent attempt to break the fixes to input | mended | yes |
 | [failed-drain-makes-snapshot-gone](bugs/failed-drain-makes-snapshot-gone.md) | an independent test of the operator's tools | mended | no |
+| [failed-job-is-not-stamped](bugs/failed-job-is-not-stamped.md) | an independent check of clients' records | mended | no |
 | [failed-rerun-makes-night-young](bugs/failed-rerun-makes-night-young.md) | an independent check of clients' requests against the promises | mended | no |
 | [failed-result-deletes-later-table](bugs/failed-result-deletes-later-table.md) | an independent test of an analyst's work | mended | with its group |
 | [far-times-fail-path](bugs/far-times-fail-path.md) | an independent test of the algorithms | mended | no |
@@ -108,25 +118,30 @@ Each was an independent test on real processes. The last table says which of the
 | [float32-lost-beside-another-file](bugs/float32-lost-beside-another-file.md) | an independent test of an analyst's work | mended | with its group |
 | [folder-values-change](bugs/folder-values-change.md) | an independent test of the connectors | mended | with its group |
 | [formatted-number-makes-column-text](bugs/formatted-number-makes-column-text.md) | loading one small table as spreadsheets save it | mended | yes |
+| [formatted-values-ordered-by-letters](bugs/formatted-values-ordered-by-letters.md) | reading the code | mended | yes |
 | [freed-disks-keep-no-catalogue](bugs/freed-disks-keep-no-catalogue.md) | an independent test of the core | mended | no |
-| [full-disks-write-has-no-tail](bugs/full-disks-write-has-no-tail.md) | a review of the known limits, and shown in the simulation | mended within a reserve, and open beyond it | no |
+| [full-disks-write-has-no-tail](bugs/full-disks-write-has-no-tail.md) | a review of the known limits, and shown in the simulation | mended for new work; open for removals beyond a reserve | yes |
 | [give-up-overlooks-kept-data](bugs/give-up-overlooks-kept-data.md) | reading the code | mended | no |
 | [give-up-says-nothing-is-lost](bugs/give-up-says-nothing-is-lost.md) | an independent test of the operator's tools | mended | with its group |
 | [given-up-machines-return-and-fail-night](bugs/given-up-machines-return-and-fail-night.md) | an independent test of the fixes to requests | mended | no |
 | [glob-misses-accented-names](bugs/glob-misses-accented-names.md) | an independent test of the clients and connectors | mended | yes |
-| [growing-table-fails-waiting-batch](bugs/growing-table-fails-waiting-batch.md) | an independent test of requests | mended | yes |
+| [grantees-repeat-through-link](bugs/grantees-repeat-through-link.md) | an independent test of access | mended | no |
+| [growing-table-fails-waiting-batch](bugs/growing-table-fails-waiting-batch.md) |  | mended | yes |
 | [half-float-loses-fraction](bugs/half-float-loses-fraction.md) | an independent test of the clients | mended | no |
 | [header-flag-reverses-edges](bugs/header-flag-reverses-edges.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-named-twice-doubles-rows](bugs/iceberg-named-twice-doubles-rows.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-rename-reads-dropped-column](bugs/iceberg-rename-reads-dropped-column.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-uncommitted-rows-load](bugs/iceberg-uncommitted-rows-load.md) | an independent check of the known issues | mended | with its group |
+| [ids-on-one-disk-at-a-commit](bugs/ids-on-one-disk-at-a-commit.md) | the simulation | open |  |
 | [jobs-from-before-upgrade-ignore-grants](bugs/jobs-from-before-upgrade-ignore-grants.md) | an independent test of the operator's tools | mended | no |
 | [keyed-retry-refused-after-reload](bugs/keyed-retry-refused-after-reload.md) | an independent test of the fixes to requests | mended | yes |
 | [keyed-submit-stopped-keeps-stale-tables](bugs/keyed-submit-stopped-keeps-stale-tables.md) | an independent test of the clients | mended | no |
+| [killed-submit-keeps-stale-tables](bugs/killed-submit-keeps-stale-tables.md) | the work on a stopped one | mended | no |
 | [large-matrix-cut-short-loads](bugs/large-matrix-cut-short-loads.md) | the work on damaged input | mended | no |
 | [late-large-upload-spoils-table](bugs/late-large-upload-spoils-table.md) | the work on late calls to S3 | mended | no |
 | [late-s3-call-spoils-table](bugs/late-s3-call-spoils-table.md) | an independent test of the known issues | mended | yes |
 | [late-s3-removal-takes-marker](bugs/late-s3-removal-takes-marker.md) | an independent test of the known issues | mended for a removal that is up to a minute late | yes |
+| [later-files-decimals-are-rounded](bugs/later-files-decimals-are-rounded.md) | an independent test of the connectors | mended | no |
 | [later-revocation-hides-forgotten-one](bugs/later-revocation-hides-forgotten-one.md) | an independent test of the operator's tools | mended | with its group |
 | [leader-without-mount-keeps-owners](bugs/leader-without-mount-keeps-owners.md) | an independent test of users' access | mended | no |
 | [left-out-rack-loses-its-copies](bugs/left-out-rack-loses-its-copies.md) | an independent test of copies, racks and drains | mended | with its group |
@@ -135,13 +150,14 @@ Each was an independent test on real processes. The last table says which of the
 | [like-gives-vertices-others-properties](bugs/like-gives-vertices-others-properties.md) | an independent test of loads | mended | with its group |
 | [link-in-table-hides-partition](bugs/link-in-table-hides-partition.md) | an independent test of loads | mended | with its group |
 | [linked-partition-loses-its-column](bugs/linked-partition-loses-its-column.md) | an independent test of loads | mended | with its group |
-| [links-and-exports-outlive-revoke](bugs/links-and-exports-outlive-revoke.md) | the check of the promises | mended | yes |
+| [links-and-exports-outlive-revoke](bugs/links-and-exports-outlive-revoke.md) | the check of the promises (P58, P70), and an independent test of access | mended | yes |
 | [load-credits-copy-known-rotten](bugs/load-credits-copy-known-rotten.md) | an independent test that followed earlier testers' leads | mended | with its group |
 | [load-returns-with-both-copies-in-one-rack](bugs/load-returns-with-both-copies-in-one-rack.md) | an independent test of copies, racks and drains | mended | with its group |
-| [load-root-opens-closed-columns](bugs/load-root-opens-closed-columns.md) | the check of the promises | open |  |
+| [load-root-opens-closed-columns](bugs/load-root-opens-closed-columns.md) | the check of the promises (P57, P70) | mended for files that the operator has loaded or is loading, and open for others | yes |
 | [log-on-frozen-disk-silences-node](bugs/log-on-frozen-disk-silences-node.md) | reading, during the mend of hung disks | mended | no |
 | [long-decimals-come-out-rounded](bugs/long-decimals-come-out-rounded.md) | an independent test of the known issues | mended | with its group |
 | [long-decimals-round-across-an-edge](bugs/long-decimals-round-across-an-edge.md) | the work on long decimals in results | mended | no |
+| [longer-failure-timeout-evicts-node](bugs/longer-failure-timeout-evicts-node.md) | an independent test of memory and progress | mended | no |
 | [lost-machine-fills-disks-in-turn](bugs/lost-machine-fills-disks-in-turn.md) | an independent test of copies, racks and drains | mended | with its group |
 | [lost-origins-block-drains-for-ever](bugs/lost-origins-block-drains-for-ever.md) | an independent test of copies, racks and drains | mended | with its group |
 | [lost-snapshot-blocks-its-reload](bugs/lost-snapshot-blocks-its-reload.md) | an independent test of the operator's tools | mended | yes |
@@ -155,6 +171,7 @@ Each was an independent test on real processes. The last table says which of the
 | [nested-between-swells-coordinator](bugs/nested-between-swells-coordinator.md) | an independent test of the analysts' tools | mended | yes |
 | [networkx-drops-nanoseconds](bugs/networkx-drops-nanoseconds.md) | an independent test of an analyst's work | mended | with its group |
 | [new-hosts-take-absent-names](bugs/new-hosts-take-absent-names.md) | an independent test of copies | mended | no |
+| [new-leader-calls-blank-node-ready](bugs/new-leader-calls-blank-node-ready.md) | an independent test of the operator's tools | mended | yes |
 | [new-leader-fails-all-hung-disks](bugs/new-leader-fails-all-hung-disks.md) | an independent check of clients' records | mended | no |
 | [new-leader-fails-queue-for-quota](bugs/new-leader-fails-queue-for-quota.md) | an independent test of the operator's tools | mended | no |
 | [new-leader-mixes-vertex-file](bugs/new-leader-mixes-vertex-file.md) | an independent test of loads | mended | no |
@@ -169,6 +186,7 @@ Each was an independent test on real processes. The last table says which of the
 | [operators-reload-strands-users-jobs](bugs/operators-reload-strands-users-jobs.md) | an independent check of clients' requests against the promises | mended | yes |
 | [origins-written-off-while-away](bugs/origins-written-off-while-away.md) | reading the code | mended | no |
 | [other-groups-jobs-restart](bugs/other-groups-jobs-restart.md) | an independent check of clients' records | mended | no |
+| [outage-leaves-uploads-open](bugs/outage-leaves-uploads-open.md) | reading the code | mended while the process lives | no |
 | [overtaken-night-replaces-later-table](bugs/overtaken-night-replaces-later-table.md) | an independent test of an analyst's work | mended | with its group |
 | [own-column-pruned-by-folder](bugs/own-column-pruned-by-folder.md) | an independent test of the connectors | open |  |
 | [padded-hours-become-text](bugs/padded-hours-become-text.md) | an independent attempt to break the fixes to input | mended | no |
@@ -178,13 +196,18 @@ Each was an independent test on real processes. The last table says which of the
 | [printed-decimal-changes-last-digit](bugs/printed-decimal-changes-last-digit.md) | an attempt to break the fixes | mended | no |
 | [pruned-header-reverses-edges](bugs/pruned-header-reverses-edges.md) | an independent test of the connectors | mended | with its group |
 | [python-batch-forgets-removed-jobs](bugs/python-batch-forgets-removed-jobs.md) | an independent test of the fixes to requests | mended | no |
+| [python-dict-of-dicts-loads-labels](bugs/python-dict-of-dicts-loads-labels.md) | an independent test of the connectors | mended | no |
 | [python-raises-other-errors](bugs/python-raises-other-errors.md) | giving each method arguments of the wrong kind | mended | no |
+| [python-refuses-long-filter](bugs/python-refuses-long-filter.md) | an independent test of the clients | mended | no |
 | [python-uses-another-clusters-job](bugs/python-uses-another-clusters-job.md) | an independent test of an analyst's work | mended | with its group |
+| [quarantine-fails-job](bugs/quarantine-fails-job.md) | an independent check of clients' records against the promises | mended | no |
 | [question-stands-in-for-night](bugs/question-stands-in-for-night.md) | an independent test of the operator's tools | mended | yes |
 | [rack-cut-strands-tonights-snapshot](bugs/rack-cut-strands-tonights-snapshot.md) | an independent test of the operator's tools | mended | no |
 | [random-rounding-misses-tolerance](bugs/random-rounding-misses-tolerance.md) | an attempt to break the bound of random rounding | mended | no |
 | [rare-lake-types-refused](bugs/rare-lake-types-refused.md) | an independent test of the connectors | mended | yes |
 | [ray-host-lost-to-brief-disk-fault](bugs/ray-host-lost-to-brief-disk-fault.md) | an independent test of the clients and connectors | mended | no |
+| [ready-ignores-data-kept-for-newer-backup](bugs/ready-ignores-data-kept-for-newer-backup.md) | an independent test of the operator's tools | mended | yes |
+| [rebuilt-rack-outruns-live-nodes](bugs/rebuilt-rack-outruns-live-nodes.md) | an independent check of a cluster under load and faults | mended | no |
 | [refusals-tell-too-much](bugs/refusals-tell-too-much.md) | an independent test of access | mended | no |
 | [refused-export-closes-the-root](bugs/refused-export-closes-the-root.md) | an independent test of users' access | mended | with its group |
 | [refused-old-batch-plants-stale-table](bugs/refused-old-batch-plants-stale-table.md) | an attempt to break the fixes | mended | yes |
@@ -192,11 +215,18 @@ Each was an independent test on real processes. The last table says which of the
 | [reload-skips-other-snapshots-used-result](bugs/reload-skips-other-snapshots-used-result.md) | an independent check of clients' requests against the promises | mended | yes |
 | [removed-load-comes-back](bugs/removed-load-comes-back.md) | an independent test of requests | mended | no |
 | [removing-failed-jobs-makes-night-good](bugs/removing-failed-jobs-makes-night-good.md) | an independent test of the operator's tools | mended | with its group |
+| [repair-calls-dead-holder-for-each-shard](bugs/repair-calls-dead-holder-for-each-shard.md) | the audit of loads, in one of many repeats | mended | no |
 | [repaired-rack-has-no-tail](bugs/repaired-rack-has-no-tail.md) | an independent test of the core | mended | no |
+| [repeated-load-gives-first-warnings](bugs/repeated-load-gives-first-warnings.md) | an independent test of loads | mended | no |
 | [repeated-load-in-outage-strips-results](bugs/repeated-load-in-outage-strips-results.md) | an independent check of clients' requests against the promises | mended | yes |
-| [replaced-coordinator-still-answers](bugs/replaced-coordinator-still-answers.md) | an independent attempt to break the fixes for the catalogue | mended | yes |
+| [repeated-load-returns-on-one-machine](bugs/repeated-load-returns-on-one-machine.md) | an independent test of the copies | mended | no |
+| [repeated-s3-export-renames-files](bugs/repeated-s3-export-renames-files.md) | an independent test of the connectors | mended | no |
+| [replaced-coordinator-still-answers](bugs/replaced-coordinator-still-answers.md) | an independent attempt to break the fixes for the catalogue | mended, but open for a clone | yes |
 | [rerun-batch-cannot-be-joined](bugs/rerun-batch-cannot-be-joined.md) | an independent test of an analyst's work | mended, unless the second load placed the vertices differently, as on another number of shards | no |
+| [rerun-batch-skips-results-without-columns](bugs/rerun-batch-skips-results-without-columns.md) | the work on such results | mended | no |
 | [rerun-destroys-result-it-cannot-remake](bugs/rerun-destroys-result-it-cannot-remake.md) | an independent test of copies and outages | mended | with its group |
+| [rerun-export-deletes-adopted-files](bugs/rerun-export-deletes-adopted-files.md) | an independent test of the connectors | mended | no |
+| [rerun-fires-wait-alert](bugs/rerun-fires-wait-alert.md) | an independent test of the operator's tools, by reading | mended | no |
 | [rerun-lengthens-the-night](bugs/rerun-lengthens-the-night.md) | an independent test of the dashboard | mended | no |
 | [rerun-reads-anothers-result](bugs/rerun-reads-anothers-result.md) | an independent test of access and quotas | mended | with its group |
 | [reshaped-columns-fill-the-disk](bugs/reshaped-columns-fill-the-disk.md) | reading the code | mended | no |
@@ -206,19 +236,25 @@ Each was an independent test on real processes. The last table says which of the
 | [restarting-unread-holders-makes-snapshot-gone](bugs/restarting-unread-holders-makes-snapshot-gone.md) | an independent test of the fixes to requests | mended | yes |
 | [restarts-pile-vertex-table-on-one-disk](bugs/restarts-pile-vertex-table-on-one-disk.md) | an independent test of copies, racks and drains | mended | with its group |
 | [restore-brings-drained-nodes-back](bugs/restore-brings-drained-nodes-back.md) | an independent test of the core | mended | no |
+| [restore-trusts-former-voters](bugs/restore-trusts-former-voters.md) | a review of the known limits | mended | yes |
 | [restore-turns-rejoined-nodes-away](bugs/restore-turns-rejoined-nodes-away.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |
 | [restored-catalogue-calls-holders-drained](bugs/restored-catalogue-calls-holders-drained.md) | an independent test of the operator's tools | mended | no |
+| [restored-catalogue-calls-returned-node-drained](bugs/restored-catalogue-calls-returned-node-drained.md) | an independent test of the operator's tools | mended | no |
 | [restored-rerun-deletes-newer-backups-result](bugs/restored-rerun-deletes-newer-backups-result.md) | an independent check of clients' requests, from reading the code | mended | no |
 | [retention-fails-users-load](bugs/retention-fails-users-load.md) | an independent test of loads | mended | no |
 | [retry-refused-during-interrupted-reload](bugs/retry-refused-during-interrupted-reload.md) | seeds 1023 and 1032 of the simulation with `--away` | mended | no |
 | [returned-result-never-gets-its-columns](bugs/returned-result-never-gets-its-columns.md) | the simulation with `--away`, in about one seed of six | mended | no |
 | [returning-machines-fail-the-reload](bugs/returning-machines-fail-the-reload.md) | an independent test of copies and outages | mended | with its group |
 | [reused-key-skips-revocation](bugs/reused-key-skips-revocation.md) | an independent test of the operator's tools | mended | no |
+| [rings-call-reloaded-snapshot-removed](bugs/rings-call-reloaded-snapshot-removed.md) | reading the code | mended | no |
 | [rival-exports-nest-tables](bugs/rival-exports-nest-tables.md) | an independent test of an analyst's work | mended | with its group |
+| [rolling-start-never-ready](bugs/rolling-start-never-ready.md) | an independent attempt to break the fix that caused it | mended before any release had it | no |
 | [rotten-tail-is-never-mended](bugs/rotten-tail-is-never-mended.md) | an independent attempt to break the fixes for the catalogue | mended | no |
 | [s3-faults-still-fail-work](bugs/s3-faults-still-fail-work.md) | reading, after an earlier mend | mended | yes |
 | [same-size-and-time-is-unchanged](bugs/same-size-and-time-is-unchanged.md) | an independent check of the known issues | mended | with its group |
+| [shared-disk-counts-for-each-node](bugs/shared-disk-counts-for-each-node.md) | reading the code | mended | no |
 | [short-search-waits-for-layout](bugs/short-search-waits-for-layout.md) | an independent check of clients' records | mended | no |
+| [short-search-waits-for-memory](bugs/short-search-waits-for-memory.md) | an independent check of the promises | open |  |
 | [shrinking-the-chart-loses-results](bugs/shrinking-the-chart-loses-results.md) | an independent test of the operator's tools | mended | with its group |
 | [sigterm-of-two-nodes-saves-nothing](bugs/sigterm-of-two-nodes-saves-nothing.md) | an independent test of copies, racks and drains | mended | with its group |
 | [silent-machines-ids-count-again](bugs/silent-machines-ids-count-again.md) | seed 800128 of the simulation with `--operator` | mended | no |
@@ -234,6 +270,7 @@ Each was an independent test on real processes. The last table says which of the
 | [small-machine-fails-every-job](bugs/small-machine-fails-every-job.md) | an independent test of memory and progress | mended | yes |
 | [snapshot-names-leak-and-squat](bugs/snapshot-names-leak-and-squat.md) | the check of the promises | open |  |
 | [sound-machines-called-slow](bugs/sound-machines-called-slow.md) | two independent checks of the promises | mended | no |
+| [sound-rack-left-out-of-commit](bugs/sound-rack-left-out-of-commit.md) | an independent check of clients' records against the promises | mended | no |
 | [spark-csv-parts-split-an-id](bugs/spark-csv-parts-split-an-id.md) | an independent test of the clients and connectors | mended | no |
 | [spark-dynamic-overwrite-refused](bugs/spark-dynamic-overwrite-refused.md) | an independent attempt to break the fixes to input | mended | no |
 | [spark-lz4-called-damaged](bugs/spark-lz4-called-damaged.md) | an independent test of the clients and connectors | mended | no |
@@ -250,13 +287,16 @@ Each was an independent test on real processes. The last table says which of the
 | [stale-hint-confirms-uncommitted-rows](bugs/stale-hint-confirms-uncommitted-rows.md) | an independent test of open leads | mended | with its group |
 | [start-deletes-lookalike-draft](bugs/start-deletes-lookalike-draft.md) | an independent test of the known issues | mended | with its group |
 | [stopped-spot-node-stops-cluster](bugs/stopped-spot-node-stops-cluster.md) | an independent attempt to break the fixes for copies | mended before any release had it | yes |
-| [stopped-submit-keeps-stale-tables](bugs/stopped-submit-keeps-stale-tables.md) | an independent test of the clients | mended, but for `SIGKILL` before the command has said that its batch is queued | yes |
+| [stopped-submit-keeps-stale-tables](bugs/stopped-submit-keeps-stale-tables.md) | an independent test of the clients | mended | yes |
 | [sum-done-in-one-rack](bugs/sum-done-in-one-rack.md) | an independent test that followed earlier testers' leads | mended | with its group |
 | [survivor-of-two-called-stray](bugs/survivor-of-two-called-stray.md) | an independent attempt to break the keeping of the embedded catalogue | mended, unless the survivor has restarted | yes |
+| [table-behind-glob-is-not-pinned](bugs/table-behind-glob-is-not-pinned.md) | reading the code | mended | no |
 | [text-and-type-guesses-left](bugs/text-and-type-guesses-left.md) | an independent check of the known issues | mended | with its group |
 | [text-values-change-silently](bugs/text-values-change-silently.md) | an independent test of the clients and connectors | mended | no |
 | [thousands-point-judged-by-file](bugs/thousands-point-judged-by-file.md) | an independent attempt to break the fixes to input | mended | no |
 | [thousands-point-shrinks-amounts](bugs/thousands-point-shrinks-amounts.md) | an independent test of the connectors | mended | with its group |
+| [token-revoked-before-upgrade-returns](bugs/token-revoked-before-upgrade-returns.md) | an independent test of the operator's tools | mended | no |
+| [transfers-outlive-revoke](bugs/transfers-outlive-revoke.md) | reading the fix for links and exports | mended | no |
 | [twice-damaged-pack-stays](bugs/twice-damaged-pack-stays.md) | the simulation, in CI | mended | yes |
 | [twin-coordinators-fight-for-ever](bugs/twin-coordinators-fight-for-ever.md) | an independent test of the operator's tools | mended | no |
 | [two-embedded-leaders-both-confirm](bugs/two-embedded-leaders-both-confirm.md) | an independent attempt to break the keeping of the embedded catalogue | mended | yes |
@@ -264,6 +304,7 @@ Each was an independent test on real processes. The last table says which of the
 | [unacknowledged-write-stops-coordinators](bugs/unacknowledged-write-stops-coordinators.md) | a review of the known limits, and shown in the simulation | mended | no |
 | [underscore-hides-rows](bugs/underscore-hides-rows.md) | an independent test of the connectors | mended | yes |
 | [unread-rot-counts-as-copy](bugs/unread-rot-counts-as-copy.md) | an independent test of the known issues | mended | with its group |
+| [unseen-oom-never-fails-job](bugs/unseen-oom-never-fails-job.md) | reading, during an earlier mend | open |  |
 | [up-cannot-upgrade-on-full-disk](bugs/up-cannot-upgrade-on-full-disk.md) | an independent test of the operator's tools | mended | no |
 | [up-ignores-changed-settings](bugs/up-ignores-changed-settings.md) | an independent test of the operator's tools | mended | with its group |
 | [upgrade-blames-user-for-anothers-removed-job](bugs/upgrade-blames-user-for-anothers-removed-job.md) | an independent test of the fixes to requests | open |  |
@@ -277,11 +318,13 @@ Each was an independent test on real processes. The last table says which of the
 | [voters-wait-for-dead-machine](bugs/voters-wait-for-dead-machine.md) | a review of the known limits, and shown by an independent test | mended for four machines | yes |
 | [wait-succeeds-after-failed-rerun](bugs/wait-succeeds-after-failed-rerun.md) | an independent test of the fixes to requests | mended | no |
 | [wait-succeeds-with-lost-results](bugs/wait-succeeds-with-lost-results.md) | an independent test of the fixes to requests | mended | no |
-| [waiting-export-fills-emptied-folder](bugs/waiting-export-fills-emptied-folder.md) | an attempt to break the fix for `submit --out` | open |  |
+| [waiting-export-fills-emptied-folder](bugs/waiting-export-fills-emptied-folder.md) | an attempt to break the fix for `submit --out` | mended | no |
 | [waiting-submit-fills-emptied-folder](bugs/waiting-submit-fills-emptied-folder.md) | the work on overtaken nights | mended | no |
+| [waiting-write-hides-results-from-new-leader](bugs/waiting-write-hides-results-from-new-leader.md) | CI, where `test_new_leader_fails_all_hung_disks.py` failed once | mended | no |
 | [wandering-slowness-restarts-load](bugs/wandering-slowness-restarts-load.md) | the runs at the real size, and reproduced by an independent test of size and slowness | mended | no |
 | [wandering-slowness-restarts-storing](bugs/wandering-slowness-restarts-storing.md) | the narrow night | mended | no |
 | [wandering-slowness-starves-pagerank](bugs/wandering-slowness-starves-pagerank.md) | an independent test of size and slowness | mended | no |
 | [wide-results-fill-the-disks](bugs/wide-results-fill-the-disks.md) | an independent test of access and quotas | mended | with its group |
 | [widened-partition-revives-rows](bugs/widened-partition-revives-rows.md) | an independent test of the connectors | mended | with its group |
+| [withheld-snapshot-called-lost](bugs/withheld-snapshot-called-lost.md) |  | mended | yes |
 | [zero-link-speed-crashes-leader](bugs/zero-link-speed-crashes-leader.md) | the narrow night | mended | no |

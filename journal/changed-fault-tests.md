@@ -239,3 +239,5 @@ The same check was made up to 5114ee47, by reading each change. Nothing was run.
 | `test_growing_table_fails_waiting_batch.py`, `test_new_leader_fails_all_hung_disks.py`, `test_export_folder_can_be_taken.py` | Stricter: the first two can no longer end without asserting, and the third demands the refusal's words |
 | `test_load_root_opens_closed_columns.py` | Its old case passes in `tests/api/grants.rs`, by seven paths. Two other cases are expected to fail |
 | `test_real_s3.py`; the reference's `char(n)`; the other rigs; the two Python tests that lost their marks | They keep every assertion |
+
+The simulation has since gone back to founding a cluster without a wait, so its faults are timed as before.

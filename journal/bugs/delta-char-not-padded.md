@@ -15,4 +15,4 @@ A vertex's id is plain text with its padding.
 
 **Cost.** One more flag in a stored field. Such a column is decoded at the load, and copied once for each comparison.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that padded ids matched no literal, and split vertices. Ids in files are now read as they are stored.

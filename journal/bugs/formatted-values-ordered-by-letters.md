@@ -15,4 +15,4 @@
 
 **Cost.** Ordering text against a literal that looks like a number parses each value.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found UUIDs taken for dates, and IPv4 addresses for amounts. Both are mended, and in the same test.
