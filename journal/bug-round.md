@@ -4,17 +4,17 @@ Each bug's record has its cause, its test and what its fix cost. [The check of t
 
 ## What the fixes cost a night
 
-`python3 -m benchmarks.long_night` on a quiet machine of 32 cores, three runs of each build in turn, with every answer verified. 2d402200 has the first fixes to copies, the catalogue, input, results and links, but none to requests.
+`python3 -m benchmarks.long_night` on a quiet machine of 32 cores, three runs of each build in turn, with every answer verified.
 
-| | 2c3c7b0a | 2d402200 | medians |
+| | 2c3c7b0a | 5114ee47 | medians |
 |---|---|---|---|
-| seconds | 169, 153, 155 | 158, 161, 159 | 1.02 |
-| of which the load | 57, 46, 46 | 48, 48, 49 | 1.04 |
-| core-seconds | 4,883, 4,388, 4,408 | 4,496, 4,591, 4,521 | 1.03 |
-| sent, GB | 90 | 90 | 1.00 |
-| peak memory, GB | 49.1, 44.1, 44.0 | 43.9, 44.5, 43.8 | 1.00 |
+| seconds | 171, 156, 159 | 161, 168, 162 | 1.02 |
+| of which the load | 57, 48, 48 | 48, 55, 55 | 1.14 |
+| core-seconds | 4,835, 4,447, 4,538 | 4,508, 4,644, 4,410 | 0.99 |
+| sent, GB | 89.5 | 93.9 | 1.05 |
+| peak memory, GB | 44.1, 44.6, 44.2 | 41.1, 44.4, 44.4 | 1.00 |
 
-The ranges overlap only because the first run was slow. The later build's runs waited longer for the host's processors, so a cost of 2 to 3% is possible but not shown.
+The ranges overlap, except for the bytes that are sent.
 
 ## Attempts to break the fixes
 
@@ -29,6 +29,8 @@ Each was an independent test on real processes. The last table says which of the
 | requests | A former result through restarts, cancellation and revocation. Eleven spellings of `--except`. 10,000 queued jobs with wide `uses` | Six, of which two were new. One lost a snapshot | Upgrades from 4da87425, and random faults |
 | links, recorded loads, reloads and memory | Four kinds of revocation, 61 honest downloads and exports under faults, and five estimates | Five, of which four were new: a repeated load took changed input, a large job failed small ones, one large batch voided later nights, and a reload could not be repeated | Pinned versions of tables, and loads on the large nodes alone |
 | rarer input, S3's deadlines and rival coordinators | Loads, downloads and exports through cut replies. Blank, old, moved and paused coordinators | Five, of which four were new: a copied failed append loaded, two kinds of sound input were refused, and padded `char(n)` missed filters, so that fix was undone. A waiting export is open | Sides of a cut, readiness, restores, rotten tails, slow links, and Iceberg |
+| full disks, restores and readiness | Removals and reads on full disks, and drains through a restore | Six, of which four were new. One lost a snapshot | Reads behind a waiting write, slow holders, and random faults |
+| notes in folders, closed files and padded text | Repeated exports, and a revocation during a slow download | Five, of which four were new: padded ids twice, and UUIDs and addresses that were refused | S3, pinned versions, and killed commands |
 
 ## Every bug
 
@@ -60,7 +62,6 @@ Each was an independent test on real processes. The last table says which of the
 | [copied-folder-gives-two-leaders](bugs/copied-folder-gives-two-leaders.md) | an independent test of the core | mended | no |
 | [copied-up-folder-shares-catalogue](bugs/copied-up-folder-shares-catalogue.md) | a review of the known limits, and shown by an independent test | mended | with its group |
 | [copies-ignore-room](bugs/copies-ignore-room.md) | reading the code | mended | no |
-| [copy-given-up-for-unread-one](bugs/copy-given-up-for-unread-one.md) |  | mended | yes |
 | [copy-of-moved-folder-acts-on-original](bugs/copy-of-moved-folder-acts-on-original.md) | an independent attempt to break the fixes for the catalogue | mended | yes |
 | [cut-from-spot-machines-stops-cluster](bugs/cut-from-spot-machines-stops-cluster.md) | an independent test of copies, racks and drains | mended | with its group |
 | [cut-link-deletes-racks-copies](bugs/cut-link-deletes-racks-copies.md) | an independent check of clients' records | mended | yes |
@@ -126,7 +127,7 @@ Each was an independent test on real processes. The last table says which of the
 | [given-up-machines-return-and-fail-night](bugs/given-up-machines-return-and-fail-night.md) | an independent test of the fixes to requests | mended | no |
 | [glob-misses-accented-names](bugs/glob-misses-accented-names.md) | an independent test of the clients and connectors | mended | yes |
 | [grantees-repeat-through-link](bugs/grantees-repeat-through-link.md) | an independent test of access | mended | no |
-| [growing-table-fails-waiting-batch](bugs/growing-table-fails-waiting-batch.md) |  | mended | yes |
+| [growing-table-fails-waiting-batch](bugs/growing-table-fails-waiting-batch.md) | an independent test of requests | mended | yes |
 | [half-float-loses-fraction](bugs/half-float-loses-fraction.md) | an independent test of the clients | mended | no |
 | [header-flag-reverses-edges](bugs/header-flag-reverses-edges.md) | an independent test of the clients and connectors | mended | no |
 | [iceberg-named-twice-doubles-rows](bugs/iceberg-named-twice-doubles-rows.md) | an independent test of the clients and connectors | mended | no |
@@ -326,5 +327,4 @@ Each was an independent test on real processes. The last table says which of the
 | [wandering-slowness-starves-pagerank](bugs/wandering-slowness-starves-pagerank.md) | an independent test of size and slowness | mended | no |
 | [wide-results-fill-the-disks](bugs/wide-results-fill-the-disks.md) | an independent test of access and quotas | mended | with its group |
 | [widened-partition-revives-rows](bugs/widened-partition-revives-rows.md) | an independent test of the connectors | mended | with its group |
-| [withheld-snapshot-called-lost](bugs/withheld-snapshot-called-lost.md) |  | mended | yes |
 | [zero-link-speed-crashes-leader](bugs/zero-link-speed-crashes-leader.md) | the narrow night | mended | no |
