@@ -28,6 +28,11 @@ impl Leadership {
 
     /// As [`Self::add`], for a request whose addition is there already. It needs no room, unless that may never have been kept.
     pub async fn repeat<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        let earlier = *self.last_addition.lock();
+        if self.check_recoverable(earlier).is_err() {
+            // Keepers that have failed try again only for another stamp.
+            return self.add(0, request).await;
+        }
         let answer = self.write(request).await?;
         let stamp = *self.last_addition.lock();
         self.check_recoverable(stamp).map(|()| answer)
