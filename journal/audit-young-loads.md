@@ -1,7 +1,7 @@
 # Auditing loads that go on without a silent machine
 
 After 481b9b3 the load, the choice of groups, betweenness and the probes were changed. An independent audit listed the promises afresh, read the changes, checked each
-test that had been changed, and ran real processes under faults. [fault-tolerance.md](../docs/fault-tolerance.md#the-audit-of-7e28879) has the commands and the counts.
+test that had been changed, and ran real processes under faults. [The last section](#the-audit-of-7e28879) has the commands and the counts.
 The host was overloaded throughout.
 
 ## What the audit lacked
@@ -56,3 +56,55 @@ Three new tests had never been seen to fail, so each got a planted bug, and each
 (that code has since been removed), and rows of betweenness that were left behind in their small pages.
 
 `scripts/miri` passed, with the new kernel of betweenness. It does not run that kernel's three blocks of vector code, which were read instead. The gather reads two bytes beyond a mask, and the array has them.
+
+## The audit of `7e28879`
+
+An independent audit ran fourteen clusters of the release build, with TLS and etcd, the last five at `7e28879`, after the last mend. They shared 16 cores
+of a virtual machine with each other and with other work, at up to about 1,200 runnable threads. They met 165 faults, of 59 or more of the audit's 62 kinds.
+
+**No answer was wrong, nothing acknowledged was lost, and no process panicked.** Every run after `d867db2` kept all 29 rules. At `d867db2` a node passed its `--memory`,
+sound machines were called slow, and an export took over five minutes. The runs and a reading of the code found [five defects](#what-it-found), which are mended.
+
+```sh
+python3 -m audit run --out DIR --string-ids --large-edges 1000000 --habits groups,chains,exports,sums,companions,early --seed SEED FLAGS
+```
+
+| commit | seed | `FLAGS` | faults | jobs done | a node's peak, MiB | verdict |
+|---|---|---|---|---|---|---|
+| `d867db2` | 204 | `--faults 16 --kinds stranger,hostile,slow --restless --memory-mib 128 --routing direct` | 16 | 2,370 | 130 | **a node passed its limit** |
+| | 205 | `--faults 24 --kinds machines,power,groups,groups_and_power --restless --memory-mib 128 --nodes 3,3,3,3,3,3` | 9 | 1,111 | 88 | **three sound machines were called slow, and an export was stuck.** Then stopped |
+| | 301 | `--faults 18 --kinds loads,loads_and_power --habits early,sums,chains --restless --memory-mib 128` | 4 | 1,119 | 71 | stopped to relieve the host, with no breach until then |
+| about `ee1bb3e` | 302 | `--faults 10 --kinds young_loads,kernels,loads --habits early,sums,chains --restless --memory-mib 96` | 10 | 2,686 | 80 | kept |
+| `643ace1` | 303 | `--faults 6 --kinds long_in_lists,slow_link --restless --memory-mib 128 --routing direct` | 6 | 1,705 | 90 | kept |
+| `b83ae13` | 205 | as above | 22 | 5,358 | 100 | kept |
+| `23bbe14` | 204 | as above | 16 | 2,805 | 103 | kept |
+| | 203 | `--faults 22 --kinds memory,kill_under_groups,groups_and_power,kill_machine,crash_silently,wipe,drain_node,kill_during_load,wipe_during_load --memory-mib 80` | 20 | 7,872 | 79 | kept |
+| | 207 | `--faults 22 --kinds machines,power,kill_under_groups --restless --memory-mib 96` | 21 | 4,008 | 82 | kept |
+| `7e28879` | 302 | as above | 10 | 2,597 | 79 | kept |
+| | 208 | `--faults 8 --kinds loads,loads_and_power --habits early,sums,chains --restless --memory-mib 8192` | 8 | 2,414 | 101 | kept |
+| | 209 | `--faults 12 --kinds machines,power,kill_under_groups,groups_and_power --restless --memory-mib 96` | 11 | 2,041 | 79 | kept |
+| | 210 | `--faults 8 --kinds stranger,hostile --restless --memory-mib 128` | 8 | 1,349 | 101 | kept |
+| | 211 | `--faults 4 --kinds memory,kill_under_groups,kill_under_turns --memory-mib 80` | 4 | 1,652 | 77 | kept |
+
+| what was checked | in the twelve whole runs | at `7e28879` |
+|---|---|---|
+| faults, and those on the leader's machine | 152, and 75 | 41, and 25 |
+| jobs done | 36,857 | 10,053 |
+| of those, added up from pieces | 2,085 | 640 |
+| moved or taken back | 10,568 | 3,571 |
+| ended in a shared pass beside an endless job | 324 | 50 |
+| jobs that resumed from a checkpoint | 3,987 | 1,052 |
+| downloads, and exports, equal to the reference | 71,040, and 420 | 19,299, and 69 |
+| loads, and batches that were submitted during theirs | 873, and 314 | 268, and 107 |
+| faults that were aimed at such a load and struck it, and those after a job had started | 17, and 5 | 9, and 2 |
+| searches of the nodes for two copies | 12,383 | 2,887 |
+| parts found twice after a power loss, before any repair | 1,196 | 436 |
+
+**Two breaches were not mended,** and did not recur: the verdicts on two disks, and the export that waited behind endless jobs on 18 nodes. Both cost only time.
+No node sat out as `down`, as some had in [the audit before](audit-shared-passes.md#the-audit-of-4f8aab0).
+
+The simulation passed 2,660 seeds, with 61,797 answers checked. Of those, 420 were at `7e28879`: 60 from seed 80000 with no flag, and with each of `--loading`, `--restless`, `--groups`,
+`--structure`, `--uses` and `--sparse`. The rest were at earlier commits, from seeds 50000, 60000 and 70000.
+
+**Not tried:** real machines, a quiet host, graphs of over 1e6 edges, and the planted bugs. The last five runs met 33 kinds of fault, and had no slow machine and no more than seven nodes.
+Its graphs did not show [the stale labels](forests.md) that a random night found in components. It has [since been made stricter](audit-without-excuses.md).

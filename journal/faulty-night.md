@@ -21,6 +21,7 @@ as cores. The healthy night took 38 to 47 s, and its load 10 to 16 s, so **a rat
 A later build, whose load [carries its rows](carried-rows.md), took 1.11 times as long without one machine, and 1.70 times with a restart every 8 s. Its healthy night took 0.95 of one with no checkpoints.
 
 No healthy night wrote as much as 5 MB of checkpoints. A rack of 20 was lost from 300 nodes with `lose_rack --edges 2e6 --jobs 12`, and two copies were back after 5.3 s.
+All 12 answers were right. That was one run on four shared cores, so it times the coordination, and not the copying of much data.
 
 ## What the logs showed
 

@@ -81,8 +81,30 @@ Three groups that do half of four groups' night make it 1.17 times as long.
 
 On the small graphs of a test the scheduler hardly ever splits or moves anything. So a leader can be made *restless*, and then does both at
 random. The simulation and the audit both run under one. The results are in
-[the evidence](../docs/fault-tolerance.md#pieces-and-moves).
+[the last section](#the-runs).
 
 The simulation's check was wrong in one place. With two machines and one bad disk a job may fail, and then so does any job that uses its result.
 The check excused only the first, and seeds 27 and 39 of `--uses` were the first to show it. It now also excuses a job that names such a
 job as the cause, and nothing else.
+
+## The runs
+
+Since jobs are [split and moved](../docs/recovery.md#jobs-pieces-and-moves), 6,600 runs of the simulation have passed, with 42,908 faults and 181,041 answers checked:
+3,000 just after `4a5a1af`, 3,000 at `6a47cf2` and 600 at `556116b`. In 2,850 of them the leaders were restless.
+
+| under restless leaders | the simulation | the audit of `6a47cf2` |
+|---|---|---|
+| faults | 18,559 | 32 |
+| answers that were added up from pieces | 11,273 | 301 |
+| of those, with a piece that resumed from a checkpoint | 4,503 | 109 |
+| answers of jobs that were moved or taken back | 24,754 | 1,443 |
+| ended beside an endless job | 2,522 batches | 48 jobs |
+
+That audit kept all 28 rules. Its flags were these:
+
+```sh
+python3 -m audit run --out DIR --seed 2 --faults 34 --kinds machines,power,groups_and_power,kill_under_groups --restless \
+    --habits groups,chains,exports,sums,companions --string-ids --large-edges 300000 --memory-mib 128
+```
+
+With the [planted bug](../audit/README.md#would-it-notice) that adds a source twice, 17 of 20 seeds of the simulation fail, and a short audit finds 15 wrong answers.

@@ -86,6 +86,9 @@ Then all were run again, at 57d4b43, on nine machines:
 | 0 to 9,999 | 65,082 | 203,736 | 16,276 | 0 |
 | 0 to 1,999, `--sparse` | 13,086 | 36,992 | 2,961 | 0 |
 
+At `7d6f0c8`, 5,000 seeds with `--groups` passed, and of 10,000 without it **one failed**. In seed 8399 a flipped bit turned a pack's magic into that of another
+version of the format, so the file stayed for ever. Versions [now differ in two bits](../docs/formats.md), and `cargo test` runs that seed.
+
 ## Fuzzing
 
 `cargo fuzz` needs a nightly compiler, but the coverage counters that it relies on can be switched on in a stable one,
