@@ -89,7 +89,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Fault tests that changed with the designs](changed-fault-tests.md)
 - [The audit](audit.md)
 - [An audit without excuses](audit-without-excuses.md)
-- [Checks of the promises](promise-checks.md)
+- [Checks of the promises](promise-checks.md), and [where the documents contradicted them](contradictions.md)
 - [A second attack on the mended cluster](second-attack.md)
 - [Auditing attacks, power losses and tight memory](audit-attacks.md)
 - [Auditing groups, slow machines and chained jobs](audit-groups.md)

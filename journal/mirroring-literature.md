@@ -58,7 +58,7 @@ Both decide by a vertex's global degree. But what a copy saves depends only on t
 nodes, and there the question is a classical one: every cut edge needs one of its ends to carry it, so the
 fewest messages is a minimum vertex cover of that bipartite graph. Giving each edge to the end with more
 edges in the pair approximates it. Counted on one node of a hash partition, in a dense superstep, as
-fractions of full mirroring (counts from the design study, not times):
+fractions of full mirroring (counts from the first trials, not times):
 
 | graph | nodes | merge-only: copies, messages | two-sided: copies, messages |
 |---|---|---|---|

@@ -25,15 +25,15 @@ Seconds at 8 × 4, one load each, while other work used the host. Only the large
 | Gluon: push or pull, synchronous or not? | BFS: pull 0.73–0.85, asynchronous 0.51–0.61. CC: push 1.0, pull 1.85. PageRank: pull 5.9–9.2, push 9.8–10.2 | synchronous; PageRank pulls, the rest push |
 | GRAPE's partition and index? | BFS: segments and sorted arrays 0.12, hash and local 0.13–0.15, segments and hash maps 0.19–0.21 | the first |
 
-The first row corrected us. The design study had 0.76 s for Gemini's betweenness, which is what we get with
+The first row corrected us. The first trials had 0.76 s for Gemini's betweenness, which is what we get with
 spinning threads; the likely cause is that they compete with its sending and receiving threads. Its BFS likewise fell from
-0.33 to 0.17 s, though the denser numbering has a part in that. **The design study's targets were too easy.**
+0.33 to 0.17 s, though the denser numbering has a part in that. **The first trials' targets were too easy.**
 
 Huge pages reach Gemini and Gluon, which call `mmap` themselves, through a preloaded library. Two bugs needed
 a line each: a Gemini function with no `return`, which crashes when compiled by this GCC, and GRAPE discarding its
 edge index when a second PageRank runs on one graph.
 
-Not tried: Gluon's other partitions beyond one PageRank run (the design study found the 2D cut no faster at 32
+Not tried: Gluon's other partitions beyond one PageRank run (the first trials found the 2D cut no faster at 32
 processes), and any setting at 32 × 1.
 
 ## First figures

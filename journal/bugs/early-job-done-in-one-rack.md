@@ -1,6 +1,6 @@
 # A job that began during its load was done in one rack
 
-**State:** mended. **Found by** an independent test that followed earlier testers' leads.
+**State:** mended. **Found by** an independent test that followed earlier leads.
 
 **How it showed.** The second rack came up during a load. A job that had begun on that load was `done` in the first rack alone, long after the snapshot had been spread.
 

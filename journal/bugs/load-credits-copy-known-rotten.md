@@ -1,6 +1,6 @@
 # A copy that had been found rotten counted at its load's commit
 
-**State:** mended. **Found by** an independent test that followed earlier testers' leads.
+**State:** mended. **Found by** an independent test that followed earlier leads.
 
 **How it showed.** A byte of a shard rotted during a load, and the scrub found it. `load` succeeded with `under_replicated` 0, and the loss of the other machine took the snapshot.
 

@@ -1,6 +1,6 @@
 # A sum was confirmed in one rack while two were up
 
-**State:** mended. **Found by** an independent test that followed earlier testers' leads.
+**State:** mended. **Found by** an independent test that followed earlier leads.
 
 **How it showed.** The second rack came up while the pieces of a betweenness job were being added up. The job was `done` in the first rack alone.
 

@@ -86,7 +86,7 @@ fn a_failed_load_is_remembered_through_a_restart_and_explained_only_to_its_user(
     Ok(())
 }
 
-/// A listing that waited its turn used to be refused for the sake of those behind it, so no caller ever had an answer.
+/// If a listing that has waited its turn were refused for the sake of those behind it, no caller would ever have an answer.
 #[test]
 fn a_hundred_callers_with_one_token_all_get_a_nights_list() -> Result<()> {
     let site = Site::start("")?;
