@@ -51,9 +51,8 @@ fn join(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
             let text =
                 |value: &Value| value.as_str().map(str::to_owned).or(value.as_f64().map(decimal::spelling));
             let texts = Vec::from_iter(values.map(text));
-            let needed =
-                |text: &String| [text.len(), text.split_once('.').map_or(0, |(_, fraction)| fraction.len())];
-            let precision = first.decimal.or_else(|| decimal::covering(texts.iter().flatten().map(needed)));
+            let needed = texts.iter().flatten().map(|text| decimal::precision_of(text));
+            let precision = first.decimal.or_else(|| decimal::covering(needed));
             table.fields.push(Field { precision, ..Field::new(&first.name, Kind::Text) });
             table.columns.push(Column::Text(texts.into_iter().collect()));
             continue;

@@ -8,6 +8,8 @@
 
 use std::cmp::Ordering;
 
+use arrow_array::LargeStringArray;
+
 use super::{Column, Field, Kind, Value};
 
 /// What the name of a column of digits adds to that of its decimal. No column of a file is read under such a name.
@@ -68,11 +70,34 @@ pub type Precision = [u8; 2];
 /// The most digits that Arrow's decimals have.
 const MOST_DIGITS: usize = 76;
 
-/// The narrowest precision that holds some others, if any does.
+/// The most digits that Spark, DuckDB and Polars read as a decimal.
+const USUAL_DIGITS: usize = 38;
+
+/// The narrowest precision that holds some others, if any does. It has over 38 digits only if one of them has, and
+/// otherwise gives up digits before the point, which values seldom need. [`merge`] fails at one that does.
 pub fn covering(precisions: impl IntoIterator<Item = [usize; 2]>) -> Option<Precision> {
-    let sides = precisions.into_iter().map(|[all, scale]| [all.saturating_sub(scale), scale]);
-    let [whole, scale] = sides.reduce(|a, b| [a[0].max(b[0]), a[1].max(b[1])])?;
-    (whole + scale <= MOST_DIGITS).then_some([(whole + scale) as u8, scale as u8])
+    let sizes = precisions.into_iter().map(|[all, scale]| [all, all.saturating_sub(scale), scale]);
+    let [widest, whole, scale] = sizes.reduce(|a, b| std::array::from_fn(|i| a[i].max(b[i])))?;
+    let all = if widest.max(scale) <= USUAL_DIGITS { USUAL_DIGITS.min(whole + scale) } else { whole + scale };
+    (all <= MOST_DIGITS).then_some([all as u8, scale as u8])
+}
+
+/// The precision that a number in [`plain`] form needs.
+pub fn precision_of(plain: &str) -> [usize; 2] {
+    let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
+    [(whole.trim_start_matches(['-', '0']).len() + fraction.len()).max(1), fraction.len()]
+}
+
+/// Fails if a `number` of the column `name` has more digits before its point than a precision leaves there.
+fn check_fit(name: &str, [all, scale]: Precision, number: &str) -> Result<(), String> {
+    let [needed, places] = precision_of(number);
+    if number == "0" || needed - places + usize::from(scale) <= usize::from(all) {
+        return Ok(());
+    }
+    Err(format!(
+        "`{name}` has {number:.80} and also values of {scale} places, and DECIMAL({all},{scale}) cannot hold both; load the \
+         snapshot again from files that have one type there, or with --type {name}=float"
+    ))
 }
 
 /// Whether a number in [`plain`] form has so many significant digits that its nearest float may be spelled as another.
@@ -128,12 +153,14 @@ pub fn merge(fields: &[Field], columns: Vec<Column>) -> Result<Vec<Column>, Stri
     let merged = |(field, floats, digits): (&Field, Column, Option<Column>)| {
         let Some(digits) = digits else { return Ok(floats) };
         let lost = |row| lost_digits(&digits, row);
-        if field.precision.is_some() {
+        if let Some(precision) = field.precision {
             let text = |row| {
                 let Value::Float(float) = floats.get(row) else { return None };
                 Some(lost(row).map_or_else(|| spelling(float), str::to_owned))
             };
-            return Ok(Column::Text((0..floats.len()).map(text).collect()));
+            let texts: LargeStringArray = (0..floats.len()).map(text).collect();
+            texts.iter().flatten().try_for_each(|number| check_fit(&field.name, precision, number))?;
+            return Ok(Column::Text(texts));
         }
         match (0..floats.len()).find_map(lost) {
             Some(digits) => Err(format!(
@@ -165,5 +192,17 @@ mod tests {
         }
         assert_eq!(merged(None, "12.34"), Ok(vec![Column::floats(vec![12.34])]));
         assert!(merged(None, "900719925474099.31").unwrap_err().contains("load the snapshot again"));
+    }
+
+    #[test]
+    fn decimals_of_up_to_38_digits_come_out_in_so_many_or_not_at_all() {
+        assert_eq!(covering([[38, 2], [38, 4]]), Some([38, 4]));
+        assert_eq!(covering([[38, 2], [40, 4]]), Some([40, 4]));
+        let largest = format!("-{}.99", "9".repeat(34));
+        assert_eq!(covering([precision_of(&largest), precision_of("0.0001")]), Some([38, 4]));
+        for (precision, number) in [([38, 4], largest.as_str()), ([38, 38], "0"), ([38, 38], "-0.5")] {
+            assert_eq!(merged(Some(precision), number), Ok(vec![Column::texts(vec![number])]));
+        }
+        assert!(merged(Some([38, 4]), &"9".repeat(35)).unwrap_err().contains("cannot hold both"));
     }
 }
