@@ -31,6 +31,14 @@ FILTERS = [
     "x = ratio",
     "x = 1e0",
     "x IS NULL",
+    # All parts of a BETWEEN or an IN take the widest type among them.
+    "x BETWEEN 1 AND 1e1",
+    "x IN (1, 5e0)",
+    "risk BETWEEN 0.7 AND 1",
+    "risk BETWEEN 0.7 AND ratio + 1",
+    "risk IN (0.7, 1e0)",
+    "x BETWEEN risk - 1 AND 0.9999999999",
+    "0.7 NOT BETWEEN ratio AND risk",
 ]
 
 
@@ -43,6 +51,7 @@ def test_filters_and_verify_compare_decimals_exactly(cluster, name, tmp_path):
             "cents": pa.array(map(Decimal, cents), pa.decimal128(9, 2)),
             "n": [2**53 + 1, 2**53 + 1, 1, 1, 0, 0, 0],
             "ratio": [0.0, 0.0, 1.0, 1.0, 0.0, -0.1, 0.0],
+            "risk": pa.array([0.7, 1, 0.7, 0.1, None, 0.8, 0.7], pa.float32()),
         }
     )
     pq.write_table(vertices, tmp_path / "vertices.parquet")
@@ -55,7 +64,7 @@ def test_filters_and_verify_compare_decimals_exactly(cluster, name, tmp_path):
 
     tables = ["--edges", "edges.csv", "--vertices", "vertices.parquet"]
     graph = json.loads(run("load", name, *tables))
-    assert [column["name"] for column in graph["columns"]] == ["x", "cents", "n", "ratio"]
+    assert [column["name"] for column in graph["columns"]] == ["x", "cents", "n", "ratio", "risk"]
     run("submit", name, "jobs.jsonl", "--out", "out")
     for job in jobs:
         expected = duckdb.sql(f"SELECT id FROM vertices WHERE {job['where']} ORDER BY id").fetchall()

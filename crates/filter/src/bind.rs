@@ -71,16 +71,19 @@ pub fn bind(expression: &Expression, fields: &[Field]) -> Result<Test, Error> {
             comparison(&operands[0], *operator, &operands[1], fields)
         })?,
         // The first part is computed once, so that the work does not double with each BETWEEN inside another.
-        Operation::Between => with_operands(&parts[..1], fields, |operands, fields| {
-            let compare = |operator, limit: &Expression| {
-                let parts = vec![Expression::Operand(operands[0].clone()), limit.clone()];
-                bind(&Expression::Operation(Operation::Compare(operator), parts), fields)
+        Operation::Between => {
+            let Ok([subject, low, high]) = <[Side; 3]>::try_from(Side::of_all(parts, fields)?) else {
+                unreachable!("it has a subject and two limits")
             };
-            Ok(Test::All(vec![
-                compare(Operator::AT_LEAST, &parts[1])?,
-                compare(Operator::AT_MOST, &parts[2])?,
-            ]))
-        })?,
+            with_sides([(LEFT, subject)], fields, |subject, fields| {
+                let compare = |operator, limit| {
+                    with_sides([(RIGHT, limit)], fields, |limit, fields| {
+                        comparison(&subject[0], operator, &limit[0], fields)
+                    })
+                };
+                Ok(Test::All(vec![compare(Operator::AT_LEAST, low)?, compare(Operator::AT_MOST, high)?]))
+            })?
+        }
         Operation::In(list) => {
             with_operands(parts, fields, |operands, fields| membership(&operands[0], list, fields))?
         }
@@ -110,37 +113,31 @@ fn is_true(value: &Expression, fields: &[Field]) -> Result<Test, Error> {
     })
 }
 
+// No table has a column with a NUL in its name.
+const LEFT: &str = "the left side\0";
+const RIGHT: &str = "the right side\0";
+
 /// Makes a `test` of some parts. It sees only columns and literals, since any other part becomes a column of its own.
 fn with_operands(
     parts: &[Expression],
     fields: &[Field],
     test: impl FnOnce(&[Operand], &[Field]) -> Result<Test, Error>,
 ) -> Result<Test, Error> {
-    // No table has a column with a NUL in its name.
-    const NAMES: [&str; 2] = ["the left side\0", "the right side\0"];
-    let formula = |part: &Expression| match part {
-        Expression::Operand(Operand::Column(name)) if field_named(name, fields).is_err() => Ok(None),
-        Expression::Operand(Operand::Literal(_)) => Ok(None),
-        _ => Formula::bind(part, fields, bind).map(Some),
-    };
-    let formulas = parts.iter().map(formula).collect::<Result<Vec<_>, _>>()?;
-    let rounds = formulas.iter().flatten().map(|it| it.of_type).max() == Some(Type::Float32);
+    with_sides([LEFT, RIGHT].into_iter().zip(Side::of_all(parts, fields)?), fields, test)
+}
+
+/// The same for some `sides`, each with the name that it takes if it is computed.
+fn with_sides(
+    sides: impl IntoIterator<Item = (&'static str, Side)>,
+    fields: &[Field],
+    test: impl FnOnce(&[Operand], &[Field]) -> Result<Test, Error>,
+) -> Result<Test, Error> {
     let mut operands = Vec::new();
     let mut computed = Vec::new();
-    for ((part, formula), name) in parts.iter().zip(formulas).zip(NAMES) {
-        let is_rounded = |it: &Formula<Test>| rounds && matches!(it.of_type, Type::Int | Type::Decimal);
-        match (part, formula) {
-            (Expression::Operand(operand), formula) if !formula.as_ref().is_some_and(is_rounded) => {
-                operands.push(operand.clone());
-            }
-            (_, Some(formula)) if formula.of_type == Type::Null => {
-                operands.push(Operand::Literal(Literal::Null))
-            }
-            (_, formula) => {
-                let mut formula = formula.expect("only an operand has none");
-                if is_rounded(&formula) {
-                    formula.of_type = Type::Float32;
-                }
+    for (name, side) in sides {
+        match side {
+            Side::Operand(operand) => operands.push(operand),
+            Side::Computed(formula) => {
                 operands.push(Operand::Column(name.to_owned()));
                 computed.push((name, formula));
             }
@@ -150,10 +147,48 @@ fn with_operands(
         return test(&operands, fields);
     }
     let added = computed.iter().flat_map(|(name, formula)| formula.of_type.fields(name));
-    let is_hidden = |field: &Field| computed.iter().any(|(name, _)| field.name.starts_with(name));
-    let test =
-        test(&operands, &Vec::from_iter(added.chain(fields.iter().filter(|it| !is_hidden(it)).cloned())))?;
+    let test = test(&operands, &Vec::from_iter(added.chain(fields.iter().cloned())))?;
     Ok(Test::With(computed, Box::new(test)))
+}
+
+/// One of the values that a test compares.
+enum Side {
+    Operand(Operand),
+    Computed(Formula<Test>),
+}
+
+impl Side {
+    /// Those of all `parts` of a test. As in DuckDB, a float among them makes the others floats of its width, except that an integer
+    /// stays exact beside a double. A literal is rounded later, by what it meets.
+    fn of_all(parts: &[Expression], fields: &[Field]) -> Result<Vec<Self>, Error> {
+        let formula = |part: &Expression| match part {
+            Expression::Operand(Operand::Column(name)) if field_named(name, fields).is_err() => Ok(None),
+            Expression::Operand(Operand::Literal(literal)) if !literal.has_exponent() => Ok(None),
+            _ => Formula::bind(part, fields, bind).map(Some),
+        };
+        let formulas = parts.iter().map(formula).collect::<Result<Vec<_>, _>>()?;
+        let widest = formulas.iter().flatten().map(|it| it.of_type).max();
+        let side = |(part, formula): (&Expression, Option<Formula<Test>>)| {
+            let wider = match (formula.as_ref().map(|it| it.of_type), widest) {
+                (Some(Type::Int | Type::Decimal), Some(Type::Float32)) => widest,
+                // One that meets only the double needs no copy.
+                (Some(Type::Decimal | Type::Float32), Some(Type::Float)) if parts.len() > 2 => widest,
+                _ => None,
+            };
+            match (part, formula) {
+                (Expression::Operand(operand), _) if wider.is_none() => Self::Operand(operand.clone()),
+                (_, Some(formula)) if formula.of_type == Type::Null => {
+                    Self::Operand(Operand::Literal(Literal::Null))
+                }
+                (_, formula) => {
+                    let mut formula = formula.expect("only an operand has none");
+                    formula.of_type = wider.unwrap_or(formula.of_type);
+                    Self::Computed(formula)
+                }
+            }
+        };
+        Ok(parts.iter().zip(formulas).map(side).collect())
+    }
 }
 
 fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Field]) -> Result<Test, Error> {
@@ -249,8 +284,10 @@ fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -
 fn membership(operand: &Operand, list: &List, fields: &[Field]) -> Result<Test, Error> {
     let Some(kind) = kind_of(operand, fields)? else { return Ok(Test::Constant(None)) };
     let mut members = Members::new(kind);
-    let is_decimal = matches!(operand, Operand::Column(name) if is_decimal(name, fields));
-    let is_float32 = matches!(operand, Operand::Column(name) if is_float32(name, fields));
+    // One double in the list makes doubles of all.
+    let is_narrow = kind == Kind::Float && !list.has_exponent();
+    let is_decimal = is_narrow && matches!(operand, Operand::Column(name) if is_decimal(name, fields));
+    let is_float32 = is_narrow && matches!(operand, Operand::Column(name) if is_float32(name, fields));
     let mut nearest = Members::new(Kind::Float);
     let mut decimals = Members::new(Kind::Text);
     let padded = padding::columns_among(&[operand], fields);

@@ -35,6 +35,11 @@ pub enum Literal {
 }
 
 impl Literal {
+    /// Whether it is a number such as `1e-1`, which is a double.
+    pub fn has_exponent(&self) -> bool {
+        matches!(self, Self::Float(_, _, None))
+    }
+
     /// NULL has no kind, and compares with anything.
     pub fn kind(&self) -> Option<Kind> {
         match self {
@@ -168,6 +173,16 @@ impl List {
         let text = tokens.rest();
         read_list(tokens, |_| Ok(()))?;
         Ok(Self(text[..text.len() - tokens.rest().len()].into()))
+    }
+
+    /// Whether any of them [has an exponent](Literal::has_exponent).
+    pub fn has_exponent(&self) -> bool {
+        let mut has_any = false;
+        let look = |literal: Literal| {
+            has_any |= literal.has_exponent();
+            Ok(())
+        };
+        self.try_for_each(look).is_ok() && has_any
     }
 
     /// Gives each literal to `visit`, until that fails.

@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 use phantom_format::columns::{Column, Field};
 
 use crate::Filter;
+use crate::bind::bind;
+use crate::computed::Type;
 use crate::expression::{Expression, Operation};
+use crate::formula::Formula;
 use crate::operand::{Literal, Operand};
 use crate::scalar::Operator;
 
@@ -60,7 +63,9 @@ impl Known<'_> {
                     None => Expression::Operation(Operation::Not, vec![part]),
                 }
             }
-            Expression::Operation(Operation::Between, parts) if parts[0].parts().is_empty() => {
+            Expression::Operation(Operation::Between, parts)
+                if parts[0].parts().is_empty() && parts[1..].iter().all(|limit| self.is_no_float(limit)) =>
+            {
                 let compare = |operator, limit: &Expression| {
                     Expression::Operation(Operation::Compare(operator), vec![parts[0].clone(), limit.clone()])
                 };
@@ -70,6 +75,12 @@ impl Known<'_> {
             }
             _ => self.outcome(expression).map_or_else(|| expression.clone(), truth),
         }
+    }
+
+    /// A limit that is a float decides how the other one is compared too, so the two cannot be parted.
+    fn is_no_float(&self, limit: &Expression) -> bool {
+        Formula::bind(limit, self.fields, bind)
+            .is_ok_and(|it| !matches!(it.of_type, Type::Float32 | Type::Float))
     }
 
     /// The outcome of a test, if it is certain to be the same for every row.
@@ -115,8 +126,15 @@ mod tests {
             ("NOT (day < 3) OR amount > 0", "true"),
             ("month * 2 IN (14, 16) AND NOT (amount > 0 OR day > 5)", "NOT amount > 0"),
         ];
-        let undecided =
-            ["day >= 4", "day <> 4", "day = 4", "day IN (3, 5)", "abs(day - 4) > 0", "day > NULL"];
+        let undecided = [
+            "amount BETWEEN 0 AND month * 1e0",
+            "day >= 4",
+            "day <> 4",
+            "day = 4",
+            "day IN (3, 5)",
+            "abs(day - 4) > 0",
+            "day > NULL",
+        ];
         for (text, left) in cases.into_iter().chain(undecided.map(|text| (text, text))) {
             let simplified = Filter::parse(text).unwrap().within(&fields, &extremes);
             assert_eq!(simplified.signature(), Filter::parse(left).unwrap().signature(), "{text}");

@@ -7,6 +7,7 @@ use std::vec;
 
 use anyhow::{Context, Result, bail, ensure};
 
+use super::arithmetic::Width;
 use super::tokens::{self, Token};
 use super::{Comparison, Expression, Scope};
 use crate::graph::Graph;
@@ -70,9 +71,8 @@ impl<'g> Parser<'g> {
 
     fn predicate(&mut self) -> Result<Expression<'g>> {
         let left = self.sum()?;
-        let compare = |accept, right| Expression::Compare(Box::new([left.clone(), right]), accept);
         if let Some(&(_, accept)) = COMPARISONS.iter().find(|(symbol, _)| self.eat(symbol)) {
-            return Ok(compare(accept, self.sum()?));
+            return Ok(Expression::Compare(Box::new([left, self.sum()?]), accept));
         }
         if self.eat("is") {
             let negated = self.eat("not");
@@ -84,16 +84,26 @@ impl<'g> Parser<'g> {
         let negated = self.eat("not");
         if self.eat("in") {
             self.expect("(")?;
-            let equal = |parser: &mut Self| Ok(compare(Ordering::is_eq, parser.sum()?));
-            let any = self.chain(",", equal, Expression::Any)?;
+            let mut items = vec![self.sum()?];
+            while self.eat(",") {
+                items.push(self.sum()?);
+            }
             self.expect(")")?;
-            return Ok(negate_if(negated, any));
+            let width = widest(items.iter().chain([&left]));
+            let equal =
+                |item| Expression::Compare(Box::new([widened(left.clone(), width), item]), Ordering::is_eq);
+            return Ok(negate_if(negated, Expression::Any(items.into_iter().map(equal).collect())));
         }
         if self.eat("between") {
-            let from = compare(Ordering::is_ge, self.sum()?);
+            let low = self.sum()?;
             self.expect("and")?;
-            let to = compare(Ordering::is_le, self.sum()?);
-            return Ok(negate_if(negated, Expression::All(vec![from, to])));
+            let high = self.sum()?;
+            let width = widest([&left, &low, &high]);
+            let compare = |accept, limit| {
+                Expression::Compare(Box::new([left.clone(), limit].map(|it| widened(it, width))), accept)
+            };
+            let both = vec![compare(Ordering::is_ge, low), compare(Ordering::is_le, high)];
+            return Ok(negate_if(negated, Expression::All(both)));
         }
         ensure!(!negated, "expected IN or BETWEEN after NOT");
         Ok(left)
@@ -244,4 +254,20 @@ fn stored<'g>(columns: &'g BTreeMap<String, Property>, name: &str) -> Option<Exp
 
 fn negate_if(negated: bool, expression: Expression) -> Expression {
     if negated { Expression::Not(Box::new(expression)) } else { expression }
+}
+
+fn widest<'a>(parts: impl IntoIterator<Item = &'a Expression<'a>>) -> Option<Width> {
+    parts.into_iter().filter_map(Expression::width).max()
+}
+
+/// A `part` of an `IN` or a `BETWEEN` as a float, if the `widest` of them is one. An integer stays exact beside a double, and a
+/// literal is rounded by what it meets.
+fn widened(part: Expression<'_>, widest: Option<Width>) -> Expression<'_> {
+    match (&part, part.width(), widest) {
+        (Expression::Literal(_), ..) => part,
+        (_, _, Some(Width::Single)) | (_, Some(Width::Decimal | Width::Single), Some(Width::Double)) => {
+            Expression::Coalesce(vec![part], widest)
+        }
+        _ => part,
+    }
 }
