@@ -9,10 +9,9 @@
 **Cause.** The width is only in the field's metadata, which was not read. Padding only the values was tried and undone, since literals then missed them.
 
 **Fix.** Values are padded, and their field says so. Beside a literal or another such column, neither side's last spaces count (`crates/filter/src/padding.rs`). The reference does the same.
-A vertex's id is plain text with its padding.
 
 **Test.** `test_a_char_is_padded` and the test after it in `python/tests/test_lake_types.py`.
 
 **Cost.** One more flag in a stored field. Such a column is decoded at the load, and copied once for each comparison.
 
-**Attempt to break it.** It found that padded ids matched no literal, and split vertices. Ids in files are now read as they are stored.
+**Attempt to break it.** It found that padded ids matched no literal, and split vertices. [An id now has no padding](char-ids-keep-their-padding.md).

@@ -20,7 +20,7 @@ from test_lake import (
     check,
     commit,
     first_action,
-    iceberg_table,
+    iceberg_table_of_one_file,
     protocol,
 )
 
@@ -66,9 +66,7 @@ class VectorsWriter(DeletesWriter):
 def test_each_vector_of_a_puffin_file_deletes_from_its_own_file(
     cluster: phantom.Cluster, tmp_path: Path
 ) -> None:
-    table, path = iceberg_table(tmp_path)
-    table.append(accounts(range(10)))
-    (first,) = path.glob("data/*.parquet")
+    table, path, first = iceberg_table_of_one_file(tmp_path, 10)
     table.append(accounts(range(10, 20)))
     (second,) = set(path.glob("data/*.parquet")) - {first}
     contents = b"PFA1"

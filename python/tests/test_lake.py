@@ -163,6 +163,14 @@ def iceberg_table(folder: Path, **properties: str) -> tuple[Table, Path]:
     return table, Path(table.location().removeprefix("file://"))
 
 
+def iceberg_table_of_one_file(folder: Path, rows: int) -> tuple[Table, Path, Path]:
+    """A table of so many accounts, its folder, and its file."""
+    table, path = iceberg_table(folder)
+    table.append(accounts(range(rows)))
+    (data,) = path.glob("data/*.parquet")
+    return table, path, data
+
+
 @pytest.mark.parametrize("format_version", ["1", "2"])
 def test_every_snapshot_of_an_iceberg_table_has_its_own_rows(
     cluster: phantom.Cluster, tmp_path: Path, format_version: str
@@ -268,9 +276,7 @@ def add_manifest(
 
 
 def test_iceberg_deletes_by_position_are_applied(cluster: phantom.Cluster, tmp_path: Path) -> None:
-    table, path = iceberg_table(tmp_path)
-    table.append(accounts(range(20)))
-    (data,) = path.glob("data/*.parquet")
+    table, path, data = iceberg_table_of_one_file(tmp_path, 20)
     positions = pa.table({"file_path": [data.as_uri(), data.as_uri(), "file:///other"], "pos": [0, 19, 5]})
     add_deletes(table, path, positions)
     check(cluster, path, accounts(range(1, 19)))
@@ -442,9 +448,7 @@ def test_deletes_reach_the_files_from_before_a_partition_was_widened(
 def test_a_file_of_positions_is_paired_only_with_the_files_that_it_names(
     cluster: phantom.Cluster, tmp_path: Path
 ) -> None:
-    table, path = iceberg_table(tmp_path)
-    table.append(accounts(range(5)))
-    (first,) = path.glob("data/*.parquet")
+    table, path, first = iceberg_table_of_one_file(tmp_path, 5)
     table.append(accounts(range(5, 10)))
     before = load(cluster, path)
     add_deletes(table, path, pa.table({"file_path": [first.as_uri()], "pos": [0]}))

@@ -13,7 +13,16 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyiceberg.types import BinaryType, DecimalType, StringType
-from test_lake import accounts, add_deletes, check, commit, iceberg_table, load, payers
+from test_lake import (
+    accounts,
+    add_deletes,
+    check,
+    commit,
+    iceberg_table,
+    iceberg_table_of_one_file,
+    load,
+    payers,
+)
 
 import phantom
 
@@ -68,9 +77,12 @@ def test_a_time_in_the_zone_of_sparks_session_is_not_taken_for_utc(
     assert [time.hour for time in values(cluster, tmp_path, "p", types={"p": "timestamp"})] == [22, 3]
 
 
+def chars(name: str, width: int) -> dict[str, Any]:
+    return {"name": name, "type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": f"char({width})"}}
+
+
 def test_a_char_is_padded(cluster: phantom.Cluster, tmp_path: Path) -> None:
-    chars = {"type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": "char(4)"}}
-    delta_table(tmp_path, {"name": "c", **chars}, {"name": "p", **chars})
+    delta_table(tmp_path, chars("c", 4), chars("p", 4))
     append(tmp_path, 1, "x", c=["äb"])
     append(tmp_path, 2, "x   ", c=["äb  "])
     assert values(cluster, tmp_path, "c") == ["äb  "] * 2
@@ -80,9 +92,6 @@ def test_a_char_is_padded(cluster: phantom.Cluster, tmp_path: Path) -> None:
 def test_the_padding_of_a_char_does_not_count_beside_a_literal_or_another_char(
     cluster: phantom.Cluster, tmp_path: Path
 ) -> None:
-    def chars(name: str, width: int) -> dict[str, Any]:
-        return {"name": name, "type": "string", "metadata": {"__CHAR_VARCHAR_TYPE_STRING": f"char({width})"}}
-
     path = tmp_path / "table"
     path.mkdir()
     delta_table(path, chars("c", 4), chars("p", 6), {"name": "s", "type": "string"})
@@ -105,6 +114,21 @@ def test_the_padding_of_a_char_does_not_count_beside_a_literal_or_another_char(
         assert sorted(row["id"] for row in rows if row["out_degree"]) == kept, condition
     job = graph.aggregate({"n": "sum(self.c = other.p)"}, direction="out", where="c = 'ACH'")
     assert job.to_arrow().sort_by("id")["n"][0].as_py() == 1
+
+
+def test_the_padding_of_a_char_is_no_part_of_an_id(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    delta_table(tmp_path, chars("c", 4), chars("p", 6))
+    append(tmp_path, 1, "a", c=["b   "])
+    append(tmp_path, 2, "b     ", c=["c"])
+    vertices = {"id": ["a", "b", "c   "], "n": [1, 2, 3]}
+    graph = cluster.load(name, tmp_path, vertices, src="p", dst="c")
+    table = graph.bfs("a").to_arrow(with_columns="n").sort_by("id")
+    assert table.select(["id", "n"]).to_pydict() == {"id": ["a", "b", "c"], "n": [1, 2, 3]}
+    assert graph.cc(where="id = 'b'").to_arrow()["id"].to_pylist() == ["b"]
+    assert graph.edges_at("b").num_rows == 2
+    assert cluster.load(f"{name}2", tmp_path, src="p", dst="c", edge_where="p = 'b' AND c = 'c'").edges == 1
 
 
 def test_a_partition_may_be_widened_from_dates_to_times(cluster: phantom.Cluster, tmp_path: Path) -> None:
@@ -151,9 +175,7 @@ def test_rows_may_be_deleted_by_a_wide_decimal(cluster: phantom.Cluster, tmp_pat
 def test_a_file_of_deletes_is_not_known_by_its_size_and_time(
     cluster: phantom.Cluster, tmp_path: Path
 ) -> None:
-    table, path = iceberg_table(tmp_path)
-    table.append(accounts(range(5)))
-    (data,) = path.glob("data/*.parquet")
+    table, path, data = iceberg_table_of_one_file(tmp_path, 5)
     add_deletes(table, path, pa.table({"file_path": [data.as_uri()], "pos": [1]}))
     (deletes,) = set(path.glob("data/*.parquet")) - {data}
     before = load(cluster, path)

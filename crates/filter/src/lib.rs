@@ -52,6 +52,7 @@ use phantom_format::columns::{Bitmap, Column, Field};
 
 pub use error::Error;
 pub use names::names_in;
+pub use padding::trimmed_column;
 pub use quantity::{Combiner, Quantity, Recorder};
 pub use row_query::{Flaw, RowAnswers, RowQuery, time_field};
 

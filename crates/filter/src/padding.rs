@@ -24,6 +24,7 @@ pub fn trimmed_operand(operand: &Operand) -> Operand {
     }
 }
 
+/// A `column` without the spaces at the end of its text.
 pub fn trimmed_column(column: &Column) -> Column {
     match column {
         Column::Text(texts) => Column::Text(texts.iter().map(|text| text.map(trimmed)).collect()),

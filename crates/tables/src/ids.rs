@@ -15,6 +15,7 @@ use crate::{Error, IdKind, Input, ambiguities};
 
 /// How one column of ids is read.
 pub struct IdReading {
+    /// If it is padded, an id is its value without the last spaces.
     pub field: Field,
     /// Whether the user chose its kind.
     pub is_chosen: bool,
@@ -40,13 +41,14 @@ pub fn judge(input: &Input, tables: &[Findings]) -> Result<(IdKind, Vec<Vec<IdRe
         }
         let is_typed = columns.iter().any(|(_, found)| input.types.contains_key(&found.name));
         let doubts_points = kind == IdKind::Text && !is_typed && ambiguities::may_be_integers(&columns);
-        verdicts.insert(prefix, (kind, chosen.is_some(), doubts_points));
+        // A column of strings may have been copied from a `char(n)` with its padding, or hold the same ids without.
+        let is_padded =
+            kind == IdKind::Text && columns.iter().any(|(_, it)| matches!(it.kind, Evidence::Padded));
+        verdicts.insert(prefix, (kind, chosen.is_some(), doubts_points, is_padded));
     }
-    let readings = |Findings { table, ids, surveys, .. }: &Findings| {
+    let readings = |Findings { table, ids, .. }: &Findings| {
         Vec::from_iter(ids.iter().enumerate().map(|(column, id)| {
-            let (kind, is_chosen, doubts_points) = verdicts[table.prefix(column)];
-            let is_padded = kind == IdKind::Text
-                && found(surveys, id.name).any(|(_, it)| matches!(it.kind, Evidence::Padded));
+            let (kind, is_chosen, doubts_points, is_padded) = verdicts[table.prefix(column)];
             IdReading {
                 field: Field { is_padded, ..Field::new(id.name, kind.kind()) },
                 is_chosen,

@@ -296,6 +296,10 @@ impl Table {
         {
             return Err(format!("`{name}` is missing{}", self.advice_on_missing(name)));
         }
+        for (ids, _) in columns[..self.ids].iter_mut().zip(&self.fields).filter(|(_, field)| field.is_padded)
+        {
+            *ids = phantom_filter::trimmed_column(ids);
+        }
         let mut next_ids = || match columns.remove(0) {
             Column::Int(ids) => Ids::Int(ids.into_parts().1.into()),
             ids => Ids::Text(ids.to_strings().expect("ids are planned as integers or text")),

@@ -140,6 +140,12 @@ impl Reader {
         if has_integers && first_id.first().is_none_or(u8::is_ascii_digit) {
             return Ok(true);
         }
+        let is_marked = |cell: Cell| !cell.quoted && cell.text.starts_with(BYTE_ORDER_MARK);
+        if self.id_positions.iter().any(|&position| is_marked(records.cell(position))) {
+            return Err("an id starts with a byte order mark (U+FEFF), which the same id would lose at the start of a line; \
+                        remove it, or put the id in quotes everywhere if the mark is part of it"
+                .to_owned());
+        }
         let Some(header) = &dialect.header_mark else { return Ok(true) };
         match header.is_of(records) {
             true if has_integers || dialect.is_header_given => Ok(false),
@@ -200,6 +206,9 @@ impl Reader {
             let last = Some(run.cell(row, shape.width - 1));
             dialect.header_mark.is_some_and(|mark| mark.may_end_in(last) || (0..shape.width).any(is_id_name))
         };
+        let may_be_marked = |run: &Run, row| {
+            self.id_positions.iter().any(|&at| run.first_byte(row, at) == BYTE_ORDER_MARK[0])
+        };
         let is_sure = |run: &Run, row| {
             let first = run.first_byte(row, 0);
             let may_be_remark = first.is_ascii_whitespace()
@@ -208,7 +217,11 @@ impl Reader {
             !may_be_remark
                 && match run.first_byte(row, first_id) {
                     b'0'..=b'9' if !shape.integers.is_empty() => true,
-                    _ => !run.cell(row, first_id).text.is_empty() && !may_be_header(run, row),
+                    _ => {
+                        !run.cell(row, first_id).text.is_empty()
+                            && !may_be_header(run, row)
+                            && !may_be_marked(run, row)
+                    }
                 }
         };
         let mut rows = 0;
