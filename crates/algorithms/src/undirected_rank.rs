@@ -1,6 +1,6 @@
 //! PageRank on the undirected graph, for one job. A walk follows edges only one way, so this uses a mailbox.
 
-use phantom_engine::{Cost, Direction, Field, Graph, Mailbox, Needs, Result, Sum, Vertex};
+use phantom_engine::{Cost, Direction, Field, Graph, Mailbox, Max, Needs, Result, Sum, Vertex, WeightScale};
 
 /// The ranks after some iterations.
 pub struct Ranks {
@@ -35,6 +35,10 @@ pub async fn iterate(
     graph.vertex_map(&vertices, |v| shares.send(v, Sum(1.0)));
     spread(graph, &shares, scale).await?;
     graph.vertex_map(&vertices, |v| degree.set(v, shares.received(v).0));
+    if let Some(scale) = scale.filter(|it| it.ceiling.is_some()) {
+        let Max(greatest) = graph.reduce(&vertices, |v| Max(degree.get(v).to_bits())).await?;
+        scale.check(f64::from_bits(greatest))?;
+    }
 
     let sources = graph.sources();
     let count = graph.count(&sources).await?;
@@ -70,10 +74,12 @@ pub async fn iterate(
 }
 
 /// Sends each share to all neighbours. Given the scale of the weights, each edge multiplies it by its own.
-async fn spread(graph: &mut Graph, shares: &Mailbox<Sum<f64>>, scale: Option<f64>) -> Result<bool> {
+async fn spread(graph: &mut Graph, shares: &Mailbox<Sum<f64>>, scale: Option<WeightScale>) -> Result<bool> {
     let vertices = graph.vertices();
     let Some(scale) = scale else { return graph.edge_map(Direction::Both, shares, &vertices).await };
     graph
-        .edge_map_with(Direction::Both, shares, &vertices, |Sum(it), edge| Sum(it * (edge.weight() * scale)))
+        .edge_map_with(Direction::Both, shares, &vertices, |Sum(it), edge| {
+            Sum(it * (edge.weight() * scale.factor))
+        })
         .await
 }

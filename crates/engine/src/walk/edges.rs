@@ -26,7 +26,7 @@ pub(super) enum Edges {
 pub(super) struct Weights {
     values: Arc<EdgeValues>,
     numbers: Arc<Beside<u32>>,
-    scale: f64,
+    pub scale: WeightScale,
     /// Whether any, on any node, is near either end of a float's range.
     pub are_extreme: bool,
     /// By side and terminal.
@@ -68,7 +68,7 @@ impl Edges {
         };
         let exponents = graph.engine.channel.reduce(&[exponents]).await?[0];
         Ok(Self::Weighted(Weights {
-            scale: scale_for(exponents)?,
+            scale: WeightScale::new(exponents)?,
             are_extreme: are_extreme(exponents),
             values: input.values,
             numbers: graph.edge_numbers().expect("a job has values"),
@@ -101,7 +101,7 @@ impl Weights {
     #[inline(always)]
     fn of(&self, edge: u32) -> f64 {
         let weight = self.values.weight(edge);
-        std::hint::select_unpredictable(weight.is_finite(), weight, 0.0) * self.scale
+        std::hint::select_unpredictable(weight.is_finite(), weight, 0.0) * self.scale.factor
     }
 }
 
@@ -206,6 +206,35 @@ impl Engine {
     }
 }
 
+/// What keeps the sums of a job's weights, and the inverses of those, finite.
+#[derive(Clone, Copy)]
+pub struct WeightScale {
+    /// A power of two by which to multiply them.
+    pub factor: f64,
+    /// If the rows of some pair add up to the largest float, a scaled degree that its source reaches if it is in the job's graph.
+    /// The sum has stopped there, and the pair would get less than its share.
+    pub ceiling: Option<f64>,
+}
+
+impl WeightScale {
+    fn new(exponents @ [Max(most), _]: Exponents) -> Result<Self> {
+        /// It allows for the rounding of a degree.
+        const NEARLY: f64 = 0.999;
+        let factor = scale_for(exponents)?;
+        Ok(Self { factor, ceiling: (most >= f64::MAX_EXP.into()).then_some(f64::MAX * factor * NEARLY) })
+    }
+
+    /// Fails if the `greatest` scaled degree in the job's graph has reached the ceiling.
+    pub fn check(self, greatest: f64) -> Result<()> {
+        match self.ceiling.is_some_and(|ceiling| greatest >= ceiling) {
+            true => Err(Error::Failed(
+                "the `weight` of the rows at one vertex comes to the largest float or more; divide it".into(),
+            )),
+            false => Ok(()),
+        }
+    }
+}
+
 fn are_extreme([Max(most), Max(minus_least)]: Exponents) -> bool {
     most.max(minus_least) >= 500
 }
@@ -216,12 +245,6 @@ fn scale_for(exponents @ [Max(most), Max(minus_least)]: Exponents) -> Result<f64
     if !are_extreme(exponents) {
         return Ok(1.0);
     }
-    // A pair's sum stops at the largest float, and would then get less than its share.
-    if most >= f64::MAX_EXP.into() {
-        return Err(Error::Failed(
-            "the `weight` of the rows between one pair comes to the largest float or more; divide it".into(),
-        ));
-    }
     if most + minus_least > 2000 {
         return Err(Error::Failed(
             "the greatest `weight` is over 1e600 times the least; leave either out with `edge_where`".into(),
@@ -231,11 +254,11 @@ fn scale_for(exponents @ [Max(most), Max(minus_least)]: Exponents) -> Result<f64
 }
 
 impl Graph {
-    /// A power of two by which to multiply the job's weights, so that their sums and the inverses of those are finite.
-    pub async fn weight_scale(&mut self) -> Result<f64> {
+    /// The scale of the job's weights.
+    pub async fn weight_scale(&mut self) -> Result<WeightScale> {
         let input = self.edge_input().filter(|_| !self.engine.is_replaying());
         let here = input.map_or(Exponents::NOTHING, |input| self.engine.exponents_here(&input));
-        scale_for(self.engine.reduce(&[here]).await?[0])
+        WeightScale::new(self.engine.reduce(&[here]).await?[0])
     }
 }
 
@@ -244,9 +267,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sum_that_has_stopped_at_the_largest_float_fails_its_job() {
-        let scale = |most: f64| scale_for([Max(most.log2() as i64), Max(0)]);
-        assert!(scale(1.7e308).is_ok());
-        assert!(scale(f64::MAX).is_err());
+    fn a_sum_that_has_stopped_at_the_largest_float_fails_only_a_job_whose_graph_has_it() {
+        let check = |most: f64, degree: f64| {
+            let scale = WeightScale::new([Max(most.log2() as i64), Max(0)])?;
+            scale.check(degree * scale.factor)
+        };
+        assert!(check(1.7e308, f64::MAX).is_ok());
+        assert!(check(f64::MAX, 1.7e308).is_ok());
+        assert!(check(f64::MAX, f64::MAX).is_err());
     }
 }

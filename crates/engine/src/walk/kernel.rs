@@ -2,7 +2,7 @@
 //! what it sends next, while the sum is still in the cache.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
@@ -20,7 +20,7 @@ use super::{Arrival, MOST_LANES, Walk};
 use crate::bits::Bits;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::merge::{Merge, Or};
+use crate::merge::{Max, Merge, Or};
 use crate::scatter::Stripes;
 use crate::state::Field;
 use crate::vertex::{Context, Vertex};
@@ -59,7 +59,7 @@ pub(super) struct Settling<'a, F, G> {
 }
 
 impl Kernel {
-    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
+    /// It takes up to three barriers, which no replay needs, and overwrites the half that is not the present one. The
     /// hubs' degrees and the plain rows share `room`.
     pub async fn prepare(
         engine: &mut Engine,
@@ -102,7 +102,13 @@ impl Kernel {
             engine.find_lanes_of_slots(&kernel.lanes, amounts.width, edges.masks()).await?;
         }
         if counts_degrees {
-            kernel.count_degrees(engine, walk).await?;
+            let greatest = kernel.count_degrees(engine, walk).await?;
+            if let Edges::Weighted(weights) = &*edges
+                && weights.scale.ceiling.is_some()
+            {
+                let Max(greatest) = engine.channel.reduce(&[greatest]).await?[0];
+                weights.scale.check(f64::from_bits(greatest))?;
+            }
             // The old route's inbox is free for the new one.
             kernel.route.inbox = None;
             kernel.route = route(leaving);
@@ -137,17 +143,18 @@ impl Kernel {
         })
     }
 
-    /// Has every vertex send a one backwards in each of its lanes.
-    async fn count_degrees(&mut self, engine: &mut Engine, walk: &Walk) -> Result<()> {
+    /// Has every vertex send a one backwards in each of its lanes. It gives the bits of the greatest degree on this node.
+    async fn count_degrees(&mut self, engine: &mut Engine, walk: &Walk) -> Result<Max<u64>> {
         let amounts = &*walk.amounts;
         let format = if walk.format == Format::Narrow { Format::Count } else { walk.format };
         let half = amounts.half().other();
         for_format!(format, amounts.width, self.fill_with_ones(engine, amounts, half));
         let step = self.step(&engine.context, &engine.stripes, amounts, format, half, u16::MAX);
         engine.channel.exchange::<Or<u8>>(&step, &[]).await?;
-        let hubs = for_format!(format, amounts.width, self.set_degrees(&engine.context, amounts, half));
+        let (hubs, greatest) =
+            for_format!(format, amounts.width, self.set_degrees(&engine.context, amounts, half));
         self.degrees.set_hubs(hubs);
-        Ok(())
+        Ok(Max(greatest))
     }
 
     fn fill_with_ones<C: Code, const W: usize, const WORDS: usize>(
@@ -173,17 +180,22 @@ impl Kernel {
         context: &Context,
         amounts: &Amounts,
         half: Half,
-    ) -> Vec<Vec<Hub>> {
+    ) -> (Vec<Vec<Hub>>, u64) {
         let all = Mutex::new(Vec::new());
+        let greatest = AtomicU64::new(0);
         self.route.for_sums::<C, W>(context, amounts, Some(half), &self.members, &|masters, sums| {
             let mut hubs = Vec::new();
+            let mut most = 0.0;
             self.members.for_each(masters.clone(), |master| {
+                let degrees = sums[master - masters.start];
+                most = degrees.into_iter().fold(most, f64::max);
                 // SAFETY: each master's sum is given once.
-                unsafe { self.degrees.set(master, sums[master - masters.start], &mut hubs) }
+                unsafe { self.degrees.set(master, degrees, &mut hubs) }
             });
+            greatest.fetch_max(most.to_bits(), Relaxed);
             all.lock().extend((!hubs.is_empty()).then_some(hubs));
         });
-        all.into_inner()
+        (all.into_inner(), greatest.into_inner())
     }
 
     /// Sends the present values down the message slots, and merges a value across the cluster at the barrier.

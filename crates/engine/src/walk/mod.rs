@@ -37,6 +37,7 @@ use self::amounts::{Amounts, Half};
 use self::code::{Code, Double, Format, MOST_NARROW_STEPS, Narrow, for_format};
 use self::degrees::Degrees;
 use self::edges::Edges;
+pub use self::edges::WeightScale;
 use self::kernel::{Kernel, Settling, WORTH_COPYING};
 pub use self::precision::Reading;
 pub(crate) use self::slots::SlotRun;
