@@ -47,9 +47,13 @@ def to_arrow(data: Any) -> pa.Table:
             data = data.copy(deep=False)
             for position, (_, values) in enumerate(list(data.items())):
                 if (exact := _exact_column(values)) is not values:
-                    data.isetitem(position, pa.array(exact, from_pandas=True).to_pandas().array)
+                    # NumPy's types would make floats of integers beside a missing value.
+                    held = sys.modules["pandas"].arrays.ArrowExtensionArray(pa.array(exact, from_pandas=True))
+                    data.isetitem(position, held)
             # An index with a name, such as `id`, is a column; one without is only pandas' row numbers.
             table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
+        elif _is_a(data, "polars", "DataFrame"):
+            table = pa.table({column.name: _exact_column(column) for column in data})
         elif isinstance(data, Mapping):
             table = pa.table({name: _exact_column(values) for name, values in _in_row_order(data).items()})
         else:
@@ -79,6 +83,13 @@ def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:
 
 def _exact_column(values: Any) -> Any:
     """A column that Arrow reads whole. Of a list of times it would keep microseconds, or only the days."""
+    if _is_a(values, "polars", "Series"):
+        # Of Python's objects, such as UUIDs, Polars would give Arrow the addresses.
+        return (
+            _exact_column(values.to_list())
+            if values.dtype == sys.modules["polars"].Object
+            else values.to_arrow()
+        )
     if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
         return values
     types = set(map(type, values))

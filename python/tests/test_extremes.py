@@ -2,10 +2,13 @@
 
 from datetime import timedelta
 from decimal import Decimal
+from pathlib import Path
+from uuid import UUID
 
 import networkx as nx
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -140,6 +143,44 @@ def test_a_distance_beyond_any_float_fails_its_job(cluster, name):
         chain.sssp(1, weight="w").wait()
 
 
+@pytest.mark.parametrize("direction", ["out", "in", "both"])
+def test_a_weight_beyond_any_float_fails_only_the_ranks_that_need_it(
+    cluster: phantom.Cluster, name: str, direction: str
+) -> None:
+    edges = {"src": [1, 1, 2, 3, 3, 4, 4], "dst": [2, 3, 1, 4, 4, 3, 3], "w": [1.0, 3.0, 2.0] + [1e308] * 4}
+    graph = cluster.load(name, edges, edge_columns="w")
+
+    def ranks(**options: str) -> list[float]:
+        job = graph.pagerank(weight="w", direction=direction, **options)
+        return job.to_arrow().sort_by("id")["rank"].to_pylist()
+
+    assert ranks(where="id < 4") == pytest.approx(ranks(where="id < 4", edge_where="w < 5"))
+    with pytest.raises(phantom.JobFailed, match="largest float"):
+        ranks(where="id > 1")
+
+
+def test_files_of_two_scales_give_a_decimal_of_38_digits_or_an_error(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    amounts = ["9" * 34 + ".99", "9" * 35, "0.0001"]
+    for number, (amount, scale) in enumerate(zip(amounts, [2, 2, 4], strict=True)):
+        table = pa.table({"id": [number], "x": decimals(pa.decimal128(38, scale), amount)})
+        pq.write_table(table, tmp_path / f"{number}.parquet")
+    graph = cluster.load(name, {"src": [0], "dst": [2]}, tmp_path)
+    fitting = graph.submit([{"name": "a", "algorithm": "cc", "where": "id <> 1"}])
+    fitting.export(tmp_path / "out", with_columns="x")
+    for table in [fitting["a"].to_arrow(with_columns="x"), pq.read_table(tmp_path / "out/a")]:
+        assert table.sort_by("id")["x"].combine_chunks() == decimals(pa.decimal128(38, 4), *amounts[::2])
+    whole = graph.cc()
+    for way in [
+        lambda: whole.to_arrow(with_columns="x"),
+        lambda: whole.to_arrow(ids=[1], with_columns="x"),
+        lambda: whole.export(tmp_path / "whole", with_columns="x"),
+    ]:
+        with pytest.raises(phantom.PhantomError, match="cannot hold both|does not fit"):
+            way()
+
+
 def test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart(cluster):
     balances = decimals(pa.decimal128(18, 2), "900719925474099.31", "900719925474099.29")
     edges = pa.table({"src": [1], "dst": [2], "paid": balances[1:]})
@@ -230,6 +271,20 @@ def test_a_column_of_mixed_objects_is_exact_or_refused(cluster, name):
     assert graph.edges_at([2]).sort_by("src")["x"].to_pylist() == [0.5, 3]
     with pytest.raises(phantom.InvalidInput):
         cluster.load(f"{name}-2", edges(pd.Timestamp(0).to_pydatetime(), np.datetime64(1, "ns")))
+
+
+def test_the_objects_in_a_frame_keep_their_values(cluster: phantom.Cluster, name: str) -> None:
+    device = UUID(int=7)
+    cases: list[tuple[object, list[object]]] = [
+        (pd.DataFrame({"id": [1, 2], "x": pd.Series([2**60 + 1, pd.NaT], dtype=object)}), [2**60 + 1, None]),
+        (pl.DataFrame({"id": [1, 2], "x": [device, None]}), [str(device), None]),
+        ({"id": [1, 2], "x": pl.Series([device, None])}, [str(device), None]),
+    ]
+    for number, (vertices, expected) in enumerate(cases):
+        graph = cluster.load(f"{name}{number}", {"src": [1], "dst": [2]}, vertices)
+        assert graph.cc().to_arrow(with_columns="x").sort_by("id")["x"].to_pylist() == expected
+    with pytest.raises(phantom.InvalidInput):
+        cluster.load(name, pl.DataFrame({"src": [1], "dst": [2], "x": [object()]}))
 
 
 def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Cluster, name: str) -> None:
