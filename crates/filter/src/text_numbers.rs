@@ -23,6 +23,13 @@ impl Sizes {
     /// There are none unless `text` is a number in some format.
     pub fn of(text: &[u8]) -> Option<Self> {
         let text = str::from_utf8(text).ok()?;
+        // A telephone number, such as `+34 612 345 678`.
+        if text.starts_with('+')
+            && text.matches(' ').count() > 1
+            && text.ends_with(|c: char| c.is_ascii_digit())
+        {
+            return None;
+        }
         let is_mark = |mark| MINUSES.contains(&mark) || OTHER_MARKS.contains(mark);
         let digits =
             Some(text.trim_matches(is_mark)).filter(|it| it.starts_with(|c: char| c.is_ascii_digit()))?;
@@ -51,10 +58,17 @@ impl Sizes {
 fn amount(text: &str, point: char, separator: char) -> Option<f64> {
     let (whole, fraction) = text.split_once(point).unwrap_or((text, "0"));
     let groups = Vec::from_iter(whole.split(|mark| mark == separator || SPACERS.contains(mark)));
-    let has_thousands = groups.len() == 1 || (groups.last()?.len() == 3 && !whole.starts_with('0'));
+    let has_thousands = groups.len() == 1 || (are_thousands(&groups) && !whole.starts_with('0'));
     let has_thousands = has_thousands && text.parse::<std::net::Ipv4Addr>().is_err();
     let is_number = has_thousands && groups.iter().copied().chain([fraction]).all(is_digits);
     is_number.then(|| format!("{}.{fraction}", groups.concat()).parse().ok())?
+}
+
+/// Whether `groups` of digits are as long as in `12,345,678`, or in India's `1,23,45,678`.
+fn are_thousands(groups: &[&str]) -> bool {
+    let [first, middle @ .., last] = groups else { return false };
+    let have = |digits| first.len() <= digits && middle.iter().all(|group| group.len() == digits);
+    last.len() == 3 && (have(3) || have(2))
 }
 
 /// Those of a time such as `9:05`, `21:05:30.5` or `9:05 PM`.
@@ -62,7 +76,7 @@ fn seconds(text: &str) -> Option<f64> {
     let clock = text.trim_end_matches(|letter| "AaPpMm \u{202f}".contains(letter));
     let (hours, rest) = clock.split_once(':')?;
     let (minutes, seconds) = rest.split_once(':').unwrap_or((rest, "0"));
-    let hours: u32 = hours.parse().ok().filter(|_| minutes.len() == 2)?;
+    let hours: u32 = hours.parse().ok().filter(|_| minutes.len() == 2 && minutes < "60")?;
     let hours = match text[clock.len()..].trim().to_ascii_lowercase().as_str() {
         "" => hours,
         "am" => hours % 12,
