@@ -221,6 +221,15 @@ fn a_folder_that_a_failed_export_has_left_empty_takes_no_earlier_table() {
 }
 
 #[test]
+#[should_panic = "it has filled the folder"]
+fn a_folder_that_a_failed_download_has_left_empty_takes_no_earlier_table() {
+    let parent = tempfile::tempdir().unwrap();
+    let path = &format!("{}/near", parent.path().display());
+    Command { has_failed: true, ..Command::new(Shape::Downloaded, 3) }.run(path, true).unwrap();
+    assert!(Command::new(Shape::Downloaded, 2).run(path, true).is_err(), "it has filled the folder");
+}
+
+#[test]
 fn an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure() {
     for (failed, is_being_written) in [(1, false), (3, false), (3, true)] {
         on_both(|parent| {
