@@ -91,7 +91,8 @@ fn is_in_figures(text: &[u8]) -> bool {
     let Some(rest) = rest[second..].strip_prefix(&[separator]) else { return false };
     let has_month = letters == 3 || matches!(second, 1..=2);
     match (first, digits(rest)) {
-        (4, 1..=2) | (1..=2, 4) => has_month,
+        (4, 1..=2) | (1, 4) => has_month,
+        (2, 4) => has_month && text[..2] <= b"31"[..],
         // Three short numbers are as likely to be a sort code if they have dashes, or a version if they have dots and no padding.
         (2, 2) if separator == b'.' && second == 2 => {
             text[..2] <= b"31"[..] && text[3..5] <= b"12"[..] && rest.get(2) != Some(&b'.')
