@@ -12,6 +12,7 @@
 `verify` is unchanged. It now rejects jobs on one of those 200 graphs, which are 0.011 below, and on none of 60 further ones.
 
 Searching only the coarsest levels again, 16 times, helped on none of the 20. One search that begins at a higher resolution left two of them.
+Beginning one of the eight at two thirds of the resolution changed none of 184 jobs on 43 graphs by over 0.005, and was dropped. On the graph that is left, 5 of 16 seeds miss either way.
 No number of searches makes the bound certain, since the reference's one search may be luckier than all.
 
 **Test.** `test_a_few_large_groups_are_not_left_merged` in `python/tests/test_heavy_vertices.py`, whose last case is expected to fail.

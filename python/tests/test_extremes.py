@@ -287,6 +287,17 @@ def test_the_objects_in_a_frame_keep_their_values(cluster: phantom.Cluster, name
         cluster.load(name, pl.DataFrame({"src": [1], "dst": [2], "x": [object()]}))
 
 
+def test_an_integer_of_128_bits_is_not_taken_for_bytes(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "wide.parquet"
+    pl.DataFrame({"id": [1], "dst": [2], "x": pl.Series([300], dtype=pl.Int128)}).write_parquet(path)
+    with pytest.warns(match="`x` was left out"):
+        cluster.load(name, path, path, src="id")
+    with pytest.raises(phantom.InvalidInput, match="neither integers nor strings"):
+        cluster.load(f"{name}2", path, src="x", string_ids=True)
+
+
 def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Cluster, name: str) -> None:
     edges = {"src": [1], "dst": [2]}
     graph = cluster.load(name, edges, {"id": {0: 2, 1: 1}, "balance": {1: 70, 0: 500}})

@@ -77,6 +77,8 @@ pub fn check_for_batch(folder: &str, publisher: Publisher, may_have_a_result: bo
 }
 
 /// Makes `draft`, which is the `publisher`'s whole table, the only one in `folder`. The draft is in its [`drafts_folder`].
+///
+/// If that table is there already, it stays as it is unless the publisher is to replace it.
 pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
     change(&place, |_, contents| {
@@ -89,11 +91,12 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
         let source = name.clone().map_or_else(|| Source::Local(draft.into()), Source::Beside);
         // On a file system without locks its own draft seems to be left over.
         let litter = contents.drafts.iter().filter(|&other| Some(other) != name.as_ref()).cloned().collect();
-        Ok(Some(Change {
-            new: vec![(source, RESULT_FILE.to_owned())],
-            litter,
-            draft: name,
-            ..Change::default()
+        let change = Change { litter, draft: name, ..Change::default() };
+        // It is the very same table, but may have its rows in another order, and a lake's table may have adopted it.
+        let is_in_place = contents.has_marker && contents.origins().map(|(name, _)| name).eq([RESULT_FILE]);
+        Ok(Some(match is_in_place && !publisher.replace {
+            true => Change { kept: [RESULT_FILE.to_owned()].into(), ..change },
+            false => Change { new: vec![(source, RESULT_FILE.to_owned())], ..change },
         }))
     })
 }

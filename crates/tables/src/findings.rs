@@ -8,6 +8,7 @@ use phantom_store::file::File;
 
 use crate::csv::headers;
 use crate::edge_columns::MOST_COLUMNS;
+use crate::late_jobs::job_of;
 use crate::listing::{self, Listed};
 use crate::logged::LoggedTable;
 use crate::partitions::{Partitions, Pruning};
@@ -27,7 +28,7 @@ pub struct Findings<'a> {
     pub logs: Vec<LoggedTable>,
     pub surveys: Vec<Survey>,
     pub pruning: Pruning,
-    /// Whether a text file of any table has shown Spark's escapes.
+    /// Whether a text file of any table has shown Spark's escapes, or one of this table is named as Spark's are.
     pub has_seen_escapes: bool,
     /// Whether a file of it that lacks a header has found one that it could share.
     has_found_header: bool,
@@ -73,7 +74,15 @@ impl<'a> Findings<'a> {
         let shows_escapes =
             |survey: &Survey| matches!(&survey.format, Format::Csv(dialect) if dialect.shows_escapes());
         let has_seen_escapes = all.iter().flat_map(|it| &it.surveys).any(shows_escapes);
-        all.iter_mut().for_each(|findings| findings.has_seen_escapes = has_seen_escapes);
+        // Spark doubles a backslash in quotes unless it is told not to, though no value need show that.
+        let is_by_spark = |survey: &Survey| {
+            input.text.escape.is_none()
+                && matches!(survey.format, Format::Csv(_))
+                && job_of(&survey.file).is_some()
+        };
+        for findings in &mut all {
+            findings.has_seen_escapes = has_seen_escapes || findings.surveys.iter().any(is_by_spark);
+        }
         let mut surveys = all.iter().flat_map(|it| &it.surveys);
         headers::refuse_numbers_beside_words(surveys.clone())?;
         if input.missing_header == Some(MissingHeader::Shared)

@@ -67,7 +67,7 @@ fn refuse_in(root: &Path, jobs: &[Vec<&File>]) -> Result<(), Error> {
 }
 
 /// The id of the job that wrote a `file`, if it is named as Spark's are: `part-00000-UUID-c000.csv`.
-fn job_of(file: &File) -> Option<&str> {
+pub fn job_of(file: &File) -> Option<&str> {
     let (_task, rest) = file.path.rsplit('/').next()?.strip_prefix(PART)?.split_once('-')?;
     rest.get(..36).filter(|id| starts_with_uuid(id))
 }

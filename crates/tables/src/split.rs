@@ -58,7 +58,7 @@ pub(crate) struct Table {
     pub edge_rows: EdgeRows,
     /// The columns whose kinds the user chose, in which alone a value may lose something, and the fields of decimals' digits.
     pub chosen: BTreeSet<String>,
-    /// Whether some text file of the input has shown Spark's escapes.
+    /// Whether some text file of the input has shown Spark's escapes, or one of this table is named as Spark's are.
     pub has_seen_escapes: bool,
     /// The words for NULL in text.
     pub nulls: Vec<String>,

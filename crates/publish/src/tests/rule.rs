@@ -266,6 +266,24 @@ fn the_export_of_a_job_that_was_run_again_deletes_no_file_unasked() {
 }
 
 #[test]
+fn a_repeated_download_changes_no_file_unasked() {
+    for replace in [false, true] {
+        on_both(|path| {
+            let download = Command { replace, ..Command::new(Shape::Downloaded, 1) };
+            let sizes =
+                || Vec::from_iter(Place::at(path).entries().unwrap().into_iter().map(|it| (it.name, it.len)));
+            download.run(path, true).unwrap();
+            // The same table in other bytes.
+            put(&format!("{path}/result.parquet"), &[vec![0; 8], file_of(download.label())].concat());
+            let before = sizes();
+            download.run(path, true).unwrap();
+            assert!(seen(path).0);
+            assert_eq!(sizes() == before, !replace);
+        });
+    }
+}
+
+#[test]
 fn a_turn_that_was_left_behind_makes_a_repeated_export_delete_no_file() {
     on_both(|path| {
         let export = Command::new(Shape::Exported, 1);

@@ -100,7 +100,7 @@ impl Reader {
         })
     }
 
-    /// Whether this file has shown no escapes, though another has.
+    /// Whether this file has shown no escapes, though another has or its name suggests them.
     fn doubts_escapes(&self) -> bool {
         self.table.has_seen_escapes && self.dialect.syntax.escape.is_none()
     }
@@ -127,12 +127,15 @@ impl Reader {
                  are quoted, and --quote '' if quotes are part of the text"
             ));
         }
-        let may_be_escaped = |cell: Cell| cell.quoted && memchr::memmem::find(cell.text, br"\\").is_some();
+        // A quote in a field was doubled, which a writer of escapes does not do.
+        let may_be_escaped = |cell: Cell| {
+            cell.quoted && memchr::memmem::find(cell.text, br"\\").is_some() && !cell.text.contains(&b'"')
+        };
         if self.doubts_escapes()
             && self.positions.iter().flatten().any(|&at| may_be_escaped(records.cell(at)))
         {
-            return Err("two backslashes in quotes may stand for one, as they do in another file of this load; if so, pass \
-                        --escape '\\', and if not, write the files alike"
+            return Err("two backslashes in quotes may stand for one, as Spark writes them; if so, pass \
+                        --escape '\\', and if no file of this load is written so, --escape ''"
                 .to_owned());
         }
         let has_integers = !shape.integers.is_empty();

@@ -15,8 +15,9 @@ use parquet::file::metadata::{
 };
 
 use super::contain::{contain, damaged};
+use super::hints::Hint;
 use super::outline::Outline;
-use super::{convert, durations};
+use super::{convert, hints};
 use crate::csv::sample::Sample;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Survey, Weight};
@@ -229,8 +230,7 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
         bytes = bytes.saturating_add(group_bytes);
     };
     let hints = contain(file, || outline.visit_groups(add_group))?;
-    let units =
-        hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(durations::units).unwrap_or_default();
+    let hints = hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(hints::read).unwrap_or_default();
     let columns = schema.fields().iter().enumerate().map(|(number, field)| Found {
         name: field.name().clone(),
         kind: match field.data_type() {
@@ -240,7 +240,12 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
                 Evidence::Decimal([digits, scale as u8])
             }
             DataType::Float16 | DataType::Float32 => Evidence::Float32,
-            DataType::Int64 if units.contains_key(&number) => Evidence::Duration(units[&number].clone()),
+            DataType::Int64 if let Some(Hint::Duration(unit)) = hints.get(&number) => {
+                Evidence::Duration(unit.clone())
+            }
+            DataType::FixedSizeBinary(_) if let Some(Hint::WideInteger) = hints.get(&number) => {
+                Evidence::Unsupported
+            }
             _ if flat
                 .get(field.name().as_str())
                 .is_some_and(|leaf| leaf.logical_type_ref() == Some(&LogicalType::Uuid)) =>

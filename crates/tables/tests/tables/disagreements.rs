@@ -28,6 +28,18 @@ fn escapes_in_one_file_put_the_backslashes_of_another_in_doubt() {
 }
 
 #[test]
+fn sparks_name_for_a_file_puts_its_backslashes_in_doubt() {
+    const BY_SPARK: &str = "e/part-00000-550e8400-e29b-41d4-a716-446655440000-c000.csv";
+    let input = |name, id: &str| Files::new(&[(name, format!("src,dst\nann,{id}\n").as_bytes())]);
+    let doubled = input(BY_SPARK, r#""a\\, b""#);
+    assert_settled(doubled.input(), r"--escape=\", &[r"'ann' 'a\, b'"]);
+    assert_settled(doubled.input(), "--escape=", &[r"'ann' 'a\\, b'"]);
+    for (name, id) in [("e/a.csv", r#""a\\, b""#), (BY_SPARK, r"a\\b"), (BY_SPARK, r#""a\\b ""c""""#)] {
+        assert!(rows(&input(name, id).input()).unwrap()[0].contains(r"a\\"), "{id}");
+    }
+}
+
+#[test]
 fn a_row_with_an_escape_is_not_taken_for_a_comment() {
     for (row, flags) in
         [(r"#1\, a,3,4,b", r"--escape=\"), ("#1\\\na,3,4,b", r"--escape=\"), (r#"#1,3,4,"\"a\", b""#, "")]

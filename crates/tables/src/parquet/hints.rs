@@ -1,5 +1,5 @@
-//! Finds the columns that hold durations or pandas' periods. Parquet has no such types, so Arrow stores bare integers and notes their unit in
-//! a schema of its own.
+//! Finds the columns that hold durations, pandas' periods or Polars' integers of 128 bits. Parquet has no such types, so Arrow stores bare
+//! integers or bytes, and notes what they mean in a schema of its own.
 //!
 //! That schema is looked at where it lies. Its parts may refer to one another, so a parsed copy could be of any size.
 
@@ -12,8 +12,15 @@ use flatbuffers::VerifierOptions;
 /// How many times its own size a schema may have, once the parts that it uses more than once are counted for each use.
 const MOST_EXPANSION: usize = 16;
 
-/// The unit of each such column among the columns, by their numbers. There are none if the `encoded` schema cannot be read.
-pub fn units(encoded: &[u8]) -> Option<BTreeMap<usize, String>> {
+/// What such a column holds.
+pub enum Hint {
+    /// Whole numbers of this unit.
+    Duration(String),
+    WideInteger,
+}
+
+/// The hint for each such column among the columns, by their numbers. There are none if the `encoded` schema cannot be read.
+pub fn read(encoded: &[u8]) -> Option<BTreeMap<usize, Hint>> {
     let bytes = BASE64_STANDARD.decode(encoded).ok()?;
     let message = match &bytes[..] {
         [0xff, 0xff, 0xff, 0xff, _, _, _, _, message @ ..] => message,
@@ -21,12 +28,15 @@ pub fn units(encoded: &[u8]) -> Option<BTreeMap<usize, String>> {
     };
     let options = VerifierOptions { max_apparent_size: MOST_EXPANSION * bytes.len(), ..Default::default() };
     let schema = arrow_ipc::root_as_message_with_opts(&options, message).ok()?.header_as_schema()?;
-    let unit = |(number, field): (usize, arrow_ipc::Field)| {
+    let hint = |(number, field): (usize, arrow_ipc::Field)| {
+        if let Some(integer) = field.type_as_int() {
+            return (integer.bitWidth() > 64).then_some((number, Hint::WideInteger));
+        }
         let noted = |key| field.custom_metadata()?.iter().find(|pair| pair.key() == Some(key))?.value();
         if noted("ARROW:extension:name") == Some("pandas.period") {
             let settings: BTreeMap<&str, &str> =
                 serde_json::from_str(noted("ARROW:extension:metadata")?).ok()?;
-            return Some((number, format!("periods of {:.20}", settings.get("freq")?)));
+            return Some((number, Hint::Duration(format!("periods of {:.20}", settings.get("freq")?))));
         }
         let unit = match field.type_as_duration()?.unit() {
             TimeUnit::SECOND => "seconds",
@@ -34,7 +44,7 @@ pub fn units(encoded: &[u8]) -> Option<BTreeMap<usize, String>> {
             TimeUnit::MICROSECOND => "microseconds",
             _ => "nanoseconds",
         };
-        Some((number, unit.to_owned()))
+        Some((number, Hint::Duration(unit.to_owned())))
     };
-    Some(schema.fields()?.iter().enumerate().filter_map(unit).collect())
+    Some(schema.fields()?.iter().enumerate().filter_map(hint).collect())
 }
