@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use phantom_catalogue::{Backup, Catalogue, Embedded};
+use phantom_catalogue::{Backup, Catalogue, Embedded, wait_after_restore};
 use serde_json::json;
 
 use crate::connect::Target;
@@ -131,6 +131,7 @@ impl Restore {
              read, and then add --replace"
         );
         let term = catalogue.restore(backup, SystemTime::now()).await.with_context(unusable)?;
+        tokio::time::sleep(wait_after_restore(term, SystemTime::now())).await;
         let place = match &self.dir {
             Some(dir) => format!("--dir {}", dir.display()),
             None => format!("--etcd-prefix {}", self.etcd.etcd_prefix),

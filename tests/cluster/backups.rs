@@ -267,3 +267,17 @@ fn the_log_of_a_coordinator_that_has_lost_its_catalogue_says_so() -> Result<()> 
     up.wait()?;
     said
 }
+
+#[test]
+fn a_restore_right_after_another_takes_no_term_that_the_other_or_its_leader_has() -> Result<()> {
+    let fixture = Fixture::start("--nodes 2")?;
+    fixture.command("catalogue backup").arg(fixture.path("backup")).succeed()?;
+    let term_in = |store: &str| -> Result<u64> {
+        let restore = fixture.command("catalogue restore").arg(fixture.path("backup"));
+        let answer: Json = restore.path("--dir", fixture.path(store)).json()?;
+        answer["term"].as_u64().context("the answer has no term")
+    };
+    let (first, second) = (term_in("one")?, term_in("other")?);
+    ensure!(second > first + 1, "the restores have taken the terms {first} and {second}");
+    Ok(())
+}

@@ -92,6 +92,12 @@ pub fn term_of_clock(now: SystemTime) -> u64 {
     now.duration_since(UNIX_EPOCH + TERM_ORIGIN).unwrap_or_default().as_secs()
 }
 
+/// How long a restore in this term must wait, so that no later one takes that term or its first leader's. One that has gone
+/// by a store or a backup that is ahead of the clock waits no longer than any other.
+pub fn wait_after_restore(term: u64, now: SystemTime) -> Duration {
+    Duration::from_secs((term + 1).saturating_sub(term_of_clock(now)).min(2))
+}
+
 /// The change after which a catalogue counts as restored in this term.
 pub fn mark_as_restored(term: u64) -> Change {
     Change::Put(RESTORED.into(), term.to_string().into())

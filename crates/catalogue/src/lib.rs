@@ -25,6 +25,7 @@ mod term;
 
 pub use backup::{
     Backup, LAST_TERM_OF_CLOCK, mark_as_restored, restored_in_term, term_of_clock, unmark_as_restored,
+    wait_after_restore,
 };
 pub use campaign::Catalogue;
 pub use change::{Change, Contents};
