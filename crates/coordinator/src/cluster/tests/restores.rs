@@ -103,6 +103,24 @@ fn a_restore_into_an_empty_store_brings_back_no_drained_node_and_keeps_out_no_he
     assert_eq!(rig.cluster.status().voters.len(), 4);
 }
 
+/// An open bug: see `journal/bugs/restore-brings-drained-nodes-back.md`.
+#[test]
+#[should_panic = "it has joined again"]
+fn nor_one_that_has_been_down_since_before_its_drain() {
+    let mut rig = Rig::new(4, None);
+    let backup = rig.catalogue.clone();
+    rig.kill(3);
+    rig.wait(60);
+    rig.act(|cluster| cluster.drain("n3")).unwrap();
+    rig.wait(60);
+    assert_eq!(rig.cluster.status().drained, ["n3"]);
+
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..4);
+    rig.wait(60);
+    assert_eq!(rig.cluster.status().drained, ["n3"], "it has joined again");
+}
+
 #[test]
 fn a_node_that_was_drained_before_a_restore_is_released_only_once_it_has_called() {
     let mut rig = Rig::new(4, None);
