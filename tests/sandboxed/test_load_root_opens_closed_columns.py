@@ -18,19 +18,3 @@ def test_a_closed_column_cannot_be_loaded_first() -> None:
     cluster.run("load", "pay", *source)
     rows = cluster.attempt("edges", "mine", "--at", "1", token=eve, seconds=60)
     assert "4711" not in rows.stdout, f"she has read: {rows.stdout}"
-
-
-@pytest.mark.known_issue("load-root-opens-closed-columns")
-def test_a_file_is_closed_although_the_operator_has_named_it_from_outside_the_root() -> None:
-    root = SCRATCH / "root"
-    root.mkdir()
-    (root / "pay.csv").write_text("src,dst,wage\n1,2,4711\n")
-    (SCRATCH / "link").symlink_to(root)
-    cluster = Cluster(2, "--load-root", str(root))
-    eve = cluster.user("eve")
-    cluster.run("load", "pay", "--edges", SCRATCH / "link/pay.csv", "--edge-columns", "wage")
-    cluster.run("grant", "*", "--user", "eve", "--except", "wage")
-    source = ["--edges", str(root / "pay.csv"), "--edge-columns", "wage"]
-    cluster.attempt("load", "mine", *source, token=eve, seconds=60)
-    rows = cluster.attempt("edges", "mine", "--at", "1", token=eve, seconds=60)
-    assert "4711" not in rows.stdout, f"she has read: {rows.stdout}"

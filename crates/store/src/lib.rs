@@ -32,7 +32,12 @@ pub use place::{Entry, Kind, Place};
 
 /// The store that `path` lies in.
 pub fn of(path: &str) -> &'static dyn Store {
-    if path.starts_with(s3::SCHEME) || path == s3::ABOVE_BUCKETS { &s3::S3 } else { &disk::Disk }
+    if is_on_a_disk(path) { &disk::Disk } else { &s3::S3 }
+}
+
+/// Whether `path` is on a disk, where links can lead it anywhere.
+pub fn is_on_a_disk(path: &str) -> bool {
+    !path.starts_with(s3::SCHEME) && path != s3::ABOVE_BUCKETS
 }
 
 /// Some storage that users' paths name. In S3 a folder is a prefix, which is never made, held, synced or removed.

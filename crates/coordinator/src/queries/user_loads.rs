@@ -1,7 +1,6 @@
 //! What the operator's snapshots mean for the survey of a user's load.
 
 use std::collections::BTreeSet;
-use std::path::Path;
 
 use phantom_api::{LoadRequest, Source};
 use phantom_format::columns::Field;
@@ -15,9 +14,7 @@ use crate::view::View;
 pub fn source(view: View, load: &LoadRequest) -> Source {
     let mut source = load.source.clone();
     if let (Source::Files(files), Some(user)) = (&mut source, load.user.as_deref()) {
-        let is_in_a_root =
-            |path: &&str| files.roots.iter().flatten().any(|root| Path::new(path).starts_with(root));
-        files.closed = closed_paths(view, user).into_iter().filter(is_in_a_root).map(str::to_owned).collect();
+        files.closed = closed_paths(view, user).into_iter().map(str::to_owned).collect();
         files.keeps_links = matches!(
             snapshots::repeatable(view, &load.name, Some(user)),
             Some(Holder::Snapshot(snapshot)) if snapshot.graph.user.is_none()
