@@ -1,6 +1,6 @@
 //! How much room the disks have for copies.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use phantom_storage::FreeSpace;
 
@@ -41,30 +41,6 @@ impl Roster {
         let disks = BTreeMap::from_iter(heard.iter().map(|(host, free)| ((host, free.device), free.bytes)));
         let bytes = disks.into_values().fold(0, u64::saturating_add);
         Some((bytes / heard.len() as u64).saturating_mul(nodes as u64))
-    }
-
-    /// How much more those disks can take in so many `copies`. One rack never has them all, so what it has beyond the room of the others is of
-    /// no use. A machine with no label is a rack of its own.
-    pub fn room_for(&self, copies: u64) -> Option<u64> {
-        let total = self.free_disk_bytes()?;
-        let mut all_racks = BTreeSet::new();
-        let mut disks = BTreeMap::<_, (BTreeSet<_>, u64)>::new();
-        for node in self.storing() {
-            let rack = node.process.rack.as_ref().ok_or(&node.process.machine);
-            all_racks.insert(rack);
-            if let Some((host, free)) = &node.free_space {
-                let (racks, bytes) = disks.entry((host, free.device)).or_default();
-                racks.insert(rack);
-                *bytes = free.bytes;
-            }
-        }
-        let mut of_racks = BTreeMap::<_, u64>::new();
-        for (racks, bytes) in disks.into_values().filter(|(racks, _)| racks.len() == 1) {
-            let sum = of_racks.entry(racks).or_default();
-            *sum = sum.saturating_add(bytes);
-        }
-        let largest = of_racks.into_values().max().filter(|_| copies > 1 && all_racks.len() > 1);
-        Some((total / copies).min(total.saturating_sub(largest.unwrap_or(0))))
     }
 
     /// The nodes that take copies. Those that are up come last, since the last word on a shared disk counts.

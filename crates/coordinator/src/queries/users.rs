@@ -150,7 +150,7 @@ fn storage_limit(view: View, user: Option<&str>) -> u64 {
 
 /// How much more the disks can take in as many copies as are kept, if that is known.
 pub fn room(view: View) -> Option<u64> {
-    view.members.roster().room_for(view.members.copies() as u64)
+    view.members.roster().free_disk_bytes().map(|bytes| bytes / view.members.copies() as u64)
 }
 
 fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
