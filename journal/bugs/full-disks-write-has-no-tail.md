@@ -23,4 +23,5 @@ If the store is lost before there is room, the coordinators stop, and nothing is
 **Cost.** 256 KiB on each keeper's disk, and a second write for a batch of over 32 KiB. No work is taken or ends while no disk has four times the catalogue's size free for a base that is due.
 Unless two keepers have 64 MiB free, every machine becomes one. The simulation's `keepers_on_bad_disks` required a batch to be confirmed on full disks, which was this bug. It now allows a refusal while no node is well.
 
-**Attempt to break it.** An independent test found that a new leader on full disks refused to replace a token, narrow a grant or repeat a batch by its key. The first two now count as revocations. A repeat waits only for the present leader's last addition.
+**Attempt to break it.** An independent test found that a new leader on full disks refused to replace a token, narrow a grant or repeat a batch by its key. The first two now count as revocations. A repeat waits only for the last addition.
+Another found that [the next leader](new-leader-confirms-unkept-batch.md) and [`rerun`](repeated-rerun-is-confirmed-unkept.md) confirmed repeats that no keeper had. Both are mended.

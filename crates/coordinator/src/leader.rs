@@ -78,7 +78,7 @@ pub struct Leadership {
     has_answered: AtomicBool,
     /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
-    /// The stamp of the last write that [added](Self::add) something. It too changes only under that lock.
+    /// The stamp of the last write that [added](Self::add) something, or that this leader has inherited. It too changes only under that lock.
     last_addition: Mutex<Option<RunId>>,
     /// Each node that has called shares it until it is let in or turned away. It is granted in order of arrival, so whoever takes
     /// it alone comes after those nodes, and waits for no later ones.
@@ -158,6 +158,7 @@ impl Leadership {
         let restored = workers.blocking(restore).await;
         let (unacknowledged, cluster) = restored.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let took_over = (started + now, cluster.view().cx.first_moment());
+        let last_addition = Mutex::new(cluster.history().visible());
         let state = Mutex::new(State {
             pending: unacknowledged,
             cluster,
@@ -180,7 +181,7 @@ impl Leadership {
             acknowledgement: Notify::new(),
             has_answered: AtomicBool::default(),
             not_lost: Mutex::new(Ok(())),
-            last_addition: Mutex::default(),
+            last_addition,
             greetings: Default::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),

@@ -424,6 +424,8 @@ impl Service for Coordinator {
             let (verdict, rerun, _turn) = self.workers.blocking(check).await;
             let accept = |cluster: &mut Cluster| cluster.accept_rerun(id, ended_at, user, &rerun, verdict);
             leadership.add(bytes_of_write([&rerun.line]), stamped(accept)).await?;
+        } else {
+            leadership.repeat(|_| Ok(())).await?;
         }
         self.job(id).await
     }

@@ -97,6 +97,36 @@ pub fn batch_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
     Ok(is_confirmed)
 }
 
+/// Returns whether such a batch is confirmed when it is repeated to the next leader.
+pub fn new_leader_confirms_a_batch_without_a_tail(seed: u64) -> Result<bool> {
+    let nodes = 2 + seed as usize % 4;
+    let mut client = with_embedded_store(seed, nodes)?;
+    set_fault(&client, 0..nodes, Some(Fault::Full));
+    let batch = padded_batch(&mut client, "large", 500_000)?;
+    ensure!(!client.submit_unless_full(&batch)?, "the first leader has confirmed it");
+    let leader = client.world.coordinators().start;
+    client.world.kill(leader);
+    client.world.start(leader);
+    let is_confirmed = client.submit_unless_full(&batch)?;
+    set_fault(&client, 0..nodes, None);
+    ensure!(client.submit_unless_full(&batch)?, "it is refused though there is room");
+    Ok(is_confirmed)
+}
+
+/// Returns whether a rerun that no keeper has taken is confirmed when it is repeated.
+pub fn rerun_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
+    let nodes = 2 + seed as usize % 4;
+    let mut client = with_a_result(seed, nodes, |_| {})?;
+    set_fault(&client, 0..nodes, Some(Fault::Full));
+    let batch = padded_batch(&mut client, "large", 500_000)?;
+    ensure!(!client.submit_unless_full(&batch)?, "a keeper has had room");
+    // Its end is not the one that this request saw, as if an earlier try had been carried out.
+    let repeat = |service: phantom_coordinator::Coordinator| async move {
+        Ok(service.rerun(JobId(1), Some(0), None).await.is_ok())
+    };
+    Ok(client.call(repeat)??)
+}
+
 /// A new leader removes a job on full disks, from a catalogue that no reserve holds. The embedded store's machine is then lost.
 /// Returns the jobs that are there in the end.
 pub fn new_leader_removes_on_full_disks(seed: u64) -> Result<Vec<String>> {

@@ -56,7 +56,8 @@ pub use embedded::embedded_store_storm;
 pub use faltering::faltering_rack;
 pub use forgetting::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
-    new_leader_removes_on_full_disks, removals_outgrow_the_reserve, replaced_coordinator_answers,
+    new_leader_confirms_a_batch_without_a_tail, new_leader_removes_on_full_disks,
+    removals_outgrow_the_reserve, replaced_coordinator_answers, rerun_is_confirmed_without_a_tail,
     store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
     witnesses_of_an_unanswered_batch_return_late,
 };

@@ -4,7 +4,8 @@ use std::fmt::Debug;
 
 use phantom_simulation::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
-    new_leader_removes_on_full_disks, removals_outgrow_the_reserve, replaced_coordinator_answers,
+    new_leader_confirms_a_batch_without_a_tail, new_leader_removes_on_full_disks,
+    removals_outgrow_the_reserve, replaced_coordinator_answers, rerun_is_confirmed_without_a_tail,
     store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
     witnesses_of_an_unanswered_batch_return_late,
 };
@@ -34,6 +35,16 @@ fn full_disks_take_only_the_batches_that_they_can_give_back() {
 #[test]
 fn a_batch_that_no_keeper_has_taken_is_not_confirmed() {
     check(batch_is_confirmed_without_a_tail, false);
+}
+
+#[test]
+fn nor_does_the_next_leader_confirm_it() {
+    check(new_leader_confirms_a_batch_without_a_tail, false);
+}
+
+#[test]
+fn nor_is_a_repeated_rerun_confirmed_behind_a_write_that_no_keeper_has() {
+    check(rerun_is_confirmed_without_a_tail, false);
 }
 
 #[test]
