@@ -39,18 +39,30 @@ impl Client {
     /// Drains a node, and waits until the cluster says that it has been drained.
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
         self.drain(node).await?;
+        let mut has_just_asked = true;
         let why = loop {
             let status = self.status().await?;
-            if status.drained.iter().any(|id| id == node) {
-                return Ok(());
-            }
-            if status.given_up.iter().any(|id| id == node) {
-                break "the node was given up before its drain had ended";
-            }
+            let state =
+                status.nodes.iter().find(|listed| listed.process.id == node).map(|listed| listed.state);
             // A leader that waits may yet get back what its catalogue has forgotten.
-            if status.waiting.is_none() && status.nodes.iter().all(|listed| listed.process.id != node) {
-                break "the catalogue has no record of this drain, and may have been lost or restored";
+            if status.waiting.is_none() {
+                if status.drained.iter().any(|id| id == node) {
+                    if has_just_asked {
+                        return Ok(());
+                    }
+                    // A restored catalogue may list an earlier drain, and then refuses this.
+                    self.drain(node).await?;
+                    has_just_asked = true;
+                    continue;
+                }
+                if status.given_up.iter().any(|id| id == node) {
+                    break "the node was given up before its drain had ended";
+                }
+                if state.is_none_or(|state| state == ProcessState::Up) {
+                    break "the catalogue has no record of this drain, and may have been lost or restored";
+                }
             }
+            has_just_asked = false;
             tokio::time::sleep(Duration::from_millis(250)).await;
         };
         Err(ErrorKind::Conflict.because(format!(

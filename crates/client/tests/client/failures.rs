@@ -280,19 +280,29 @@ async fn a_job_that_is_removed_during_a_wait_is_not_passed_over() {
 #[tokio::test]
 async fn a_drain_has_ended_only_when_the_catalogue_says_that_the_node_was_drained() {
     let named = || vec!["node-0".to_owned()];
-    let endings = [
-        (Status { drained: named(), ..Status::default() }, None),
-        (Status { given_up: named(), ..Status::default() }, Some("given up")),
-        (Status { drained: vec!["node-1".into()], ..Status::default() }, Some("no record of this drain")),
-    ];
-    for (last, complaint) in endings {
+    let drained = || Status { drained: named(), ..Status::default() };
+    let listing = |state: &str| {
         let node = serde_json::from_value(serde_json::json!({
-            "id": "node-0", "machine": "m", "pid": 1, "dir": "", "command": [], "url": "", "state": "draining",
+            "id": "node-0", "machine": "m", "pid": 1, "dir": "", "command": [], "url": "", "state": state,
             "memory": 0, "peak_memory": 0, "failures": 0,
         }));
+        Status { nodes: vec![node.unwrap()], ..Status::default() }
+    };
+    let endings = [
+        (drained(), None),
+        (Status { given_up: named(), ..Status::default() }, Some("given up")),
+        (Status { drained: vec!["node-1".into()], ..Status::default() }, Some("no record of this drain")),
+        (listing("up"), Some("no record of this drain")),
+    ];
+    for (last, complaint) in endings {
+        // An old catalogue lists an earlier drain, while its leader waits and once more before the request is repeated.
+        let waiting = |status| Status { waiting: Some("for the voters".into()), ..status };
         let earlier = Mutex::new(vec![
-            Status { waiting: Some("for the voters".into()), ..Status::default() },
-            Status { nodes: vec![node.unwrap()], ..Status::default() },
+            listing("draining"),
+            drained(),
+            waiting(drained()),
+            waiting(Status::default()),
+            listing("draining"),
         ]);
         let leader = peer(move |request| {
             if request.starts_with("POST") {
