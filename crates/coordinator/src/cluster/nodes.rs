@@ -135,7 +135,7 @@ impl Cluster {
         if let Some(earlier) = self.members.roster().at(&hello.address) {
             self.fail_node(earlier);
         }
-        let node = self.members.join(session, hello, self.tables.root.cluster(), &mut self.cx);
+        let node = self.members.join(session, hello, &self.tables.root, &mut self.cx);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();

@@ -51,6 +51,7 @@ pub use self::slow::Stake;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
+use crate::tables::Root;
 use crate::tables::records::{Departure, NodeRecord, Record};
 
 /// A new leader stops waiting for one machine once no node has arrived for this long. For several it waits a
@@ -258,17 +259,18 @@ impl Membership {
         silent
     }
 
-    /// Welcomes a node to the cluster `id`.
-    pub fn join(&mut self, session: SessionId, hello: &NodeHello, id: ClusterId, cx: &mut Context) -> NodeId {
+    /// Welcomes a node to the cluster that has this `root`.
+    pub fn join(&mut self, session: SessionId, hello: &NodeHello, root: &Root, cx: &mut Context) -> NodeId {
         info!(
             node = hello.process.id,
             machine = hello.process.machine,
             rack = hello.process.rack,
             "a node has joined"
         );
-        let node = self.roster.connect(session, hello, self.now, cx);
+        let is_used = root.milestones().first_use.is_some();
+        let node = self.roster.connect(session, hello, is_used, self.now, cx);
         self.detector.watch(node);
-        cx.send(session, Order::Welcome(id, self.epoch, self.failure_timeout));
+        cx.send(session, Order::Welcome(root.cluster(), self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);
         if !self.is_assembled {

@@ -7,7 +7,7 @@ use crate::context::Context;
 use crate::tables::records::Record;
 
 impl Membership {
-    /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something. One that has come back
+    /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something. One that has joined
     /// blank also waits for the holders of what `is_missing`, since repair must go on when they return.
     pub fn announce_readiness(
         &mut self,

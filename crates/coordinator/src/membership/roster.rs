@@ -223,6 +223,7 @@ impl Roster {
         &mut self,
         session: SessionId,
         hello: &NodeHello,
+        is_cluster_used: bool,
         now: Duration,
         cx: &mut Context,
     ) -> NodeId {
@@ -237,14 +238,17 @@ impl Roster {
         let draining = known.is_some_and(|id| self.is_draining(id))
             || former.is_some_and(|it| it.draining)
             || hello.drained_at.is_some();
-        let came_back_blank = known.is_some() && hello.cluster.is_none() && !hello.process.spot;
+        let is_blank = hello.cluster.is_none() && !hello.process.spot;
+        let came_back_blank = is_blank && known.is_some();
+        // Under any name it may take the place of a node that had data.
+        let may_lack_data = came_back_blank || (is_blank && is_cluster_used);
         let record = NodeRecord {
             process: hello.process.clone(),
             spare_name: hello.spare_name.clone(),
             memory: hello.memory,
             room: known.and_then(|id| self.nodes[&id].record.room.clone()),
             draining,
-            awaits_repair: came_back_blank || known.is_some_and(|id| self.nodes[&id].record.awaits_repair),
+            awaits_repair: may_lack_data || known.is_some_and(|id| self.nodes[&id].record.awaits_repair),
             left: None,
             last_stamp,
         };

@@ -215,6 +215,10 @@ fn a_blank_node_is_ready_once_all_that_can_be_rebuilt_has_been() {
 fn check_readiness(mut rig: Rig, meanwhile: fn(&mut Rig)) {
     rig.held_repairs = Some(Vec::new());
     rig.kill(0);
+    check_readiness_of_blank_node(rig, meanwhile);
+}
+
+fn check_readiness_of_blank_node(mut rig: Rig, meanwhile: fn(&mut Rig)) {
     rig.disks[0].clear();
     rig.stamps[0] = None;
     rig.ready.clear();
@@ -230,6 +234,21 @@ fn check_readiness(mut rig: Rig, meanwhile: fn(&mut Rig)) {
 #[test]
 fn a_change_of_leader_makes_no_blank_node_ready() {
     check_readiness(Rig::new(4, None), |rig| {
+        rig.change_leader();
+        rig.rejoin(0..1);
+        rig.wait(1);
+        rig.rejoin(1..4);
+    });
+}
+
+#[test]
+fn nor_one_that_replaces_a_node_which_was_given_up() {
+    let mut rig = Rig::new(4, None);
+    rig.held_repairs = Some(Vec::new());
+    rig.kill(0);
+    rig.wait(60);
+    rig.act(|cluster| cluster.give_up_nodes(&["n0".into()])).unwrap();
+    check_readiness_of_blank_node(rig, |rig| {
         rig.change_leader();
         rig.rejoin(0..1);
         rig.wait(1);

@@ -16,7 +16,7 @@ pub struct NodeRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub room: Option<(String, FreeSpace)>,
     pub draining: bool,
-    /// Whether it has come back blank, and has not been called ready since.
+    /// Whether it has joined blank, perhaps in the place of a node that had data, and has not been called ready since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_repair: bool,
     /// How it has left the cluster, if it has, and when, in milliseconds since 1970.
