@@ -10,7 +10,7 @@
 a file, and again for each file of the plan.
 
 **What no check can close.** Before the operator's load begins, nothing tells its files from those that were put there for users, and nothing ever tells a copy of them. Nor does anything say
-that a file is closed to a user who has no grant at all. A link counts for where it leads now. Only keeping the input out of the roots closes it.
+that a file is closed to a user who has no grant at all. A link counts for where it leads now, and [a removed snapshot](removed-snapshot-opens-closed-file.md) closes nothing. Only keeping the input out of the roots closes it.
 
 **Test.** `the_files_of_a_closed_column_cannot_be_loaded_by_any_path` and the next test in `tests/api/grants.rs`. In `tests/sandboxed/test_load_root_opens_closed_columns.py` she loads first, and it is expected to fail.
 
