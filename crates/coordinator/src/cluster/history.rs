@@ -180,8 +180,10 @@ impl Cluster {
         let has_room = !self.tables.room.is_exhausted;
         let may_vote = |&node: &NodeId| !roster.process(node).spot && !roster.is_draining(node);
         let nodes = roster.up().chain(roster.down()).filter(may_vote).count();
-        let given_up = roster.former(&[Departure::GivenUp]);
-        self.history.take_census(nodes, given_up, self.tables.tokens.iter().next().is_some());
+        let given_up = roster.former(&[Departure::GivenUp]).len();
+        let gives_rights =
+            self.tables.tokens.iter().next().is_some() || self.tables.grants.iter().next().is_some();
+        self.history.take_census(nodes + given_up, gives_rights);
         self.history.review(up, are_back, has_room, &mut self.tables.root, &mut self.cx);
         let is_ambiguous = self.tables.root.latest_stamp().is_some_and(|it| roster.would_seem_drained(it));
         if is_ambiguous && self.history.is_sound() {

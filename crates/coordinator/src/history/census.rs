@@ -2,7 +2,7 @@
 //!
 //! Its voters are those of its backup. If they have changed since, a token may have been revoked without any that vouch for it.
 //! But half of them have consented to the first change, and so have a later [`Roll`] than the catalogue. A leader that is shown one
-//! cannot tell who has voted since. If it has users' tokens, it waits for as many nodes as the latest roll counts.
+//! cannot tell who has voted since. If it has users' tokens or grants, it waits for as many nodes as the latest roll counts.
 
 use std::collections::BTreeSet;
 
@@ -15,7 +15,7 @@ use crate::tables::Root;
 pub struct Census {
     /// How many of the catalogue's nodes could vote.
     nodes: u32,
-    has_tokens: bool,
+    gives_rights: bool,
     /// The latest roll that a node has shown.
     shown: Roll,
     /// Whether that is later than the roll of a catalogue which has just been restored.
@@ -27,7 +27,7 @@ pub struct Census {
 impl Census {
     /// How many more nodes must call.
     pub fn awaited(&self) -> usize {
-        let needed = if self.is_outdated && self.has_tokens { self.shown.nodes() as usize } else { 0 };
+        let needed = if self.is_outdated && self.gives_rights { self.shown.nodes() as usize } else { 0 };
         needed.saturating_sub(self.callers.len())
     }
 
@@ -46,21 +46,18 @@ impl Census {
 }
 
 impl History {
-    /// Notes how many `nodes` could vote, up or down, and whether any user has a token. Those that were `given_up` stay on the
-    /// roll, or one that returned would stand in for another. A catalogue that knows of it does not wait for them.
-    pub fn take_census(&mut self, nodes: usize, given_up: Vec<String>, has_tokens: bool) {
-        self.census.nodes = (nodes + given_up.len()) as u32;
-        if self.is_unproven() {
-            self.census.callers.extend(given_up);
-        }
-        self.census.has_tokens = has_tokens;
+    /// Notes how many `nodes` may vote again, and whether the catalogue has any token or grant. That counts those that are down or
+    /// were given up: they may have returned since a backup, or would stand in for another.
+    pub fn take_census(&mut self, nodes: usize, gives_rights: bool) {
+        self.census.nodes = nodes as u32;
+        self.census.gives_rights = gives_rights;
     }
 
-    /// Counts a node that belongs to no other cluster. A voter that has lost its disk has no more to tell, but a new node is on no roll.
+    /// Counts a node that belongs to no other cluster. A blank one may be on no roll, whatever its name.
     pub(super) fn count_caller(&mut self, hello: &NodeHello, root: &Root) {
         let node = &hello.process.id;
-        let is_new = hello.cluster.is_none() && self.quorum.sets().iter().all(|set| set.get(node).is_none());
-        if self.is_unproven() && !is_new && !hello.process.spot && hello.drained_at.is_none() {
+        if self.is_unproven() && hello.cluster.is_some() && !hello.process.spot && hello.drained_at.is_none()
+        {
             self.census.callers.insert(node.clone());
         }
         self.census.shown = self.census.shown.max(hello.milestones.roll);

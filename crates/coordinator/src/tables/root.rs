@@ -87,6 +87,9 @@ impl Root {
                 let latest = record.history.latest();
                 add_gap(&mut record.history.skipped, latest, restored);
                 record.close(restored);
+            } else if record.history.skipped.is_empty() {
+                // A release that kept no gaps has led on it, so any earlier write may be missing.
+                add_gap(&mut record.history.skipped, None, restored);
             }
             record.skip_ids_to(restored.0 * IDS_PER_TERM);
         }

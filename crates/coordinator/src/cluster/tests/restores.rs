@@ -50,6 +50,72 @@ fn nodes_that_were_given_up_since_the_backup_stand_in_for_none_that_a_restore_aw
 }
 
 #[test]
+fn one_that_the_backup_has_given_up_is_awaited_since_it_may_have_returned() {
+    let mut rig = Rig::new(5, None);
+    rig.issue_token("eve", "hers");
+    rig.kill(4);
+    rig.wait(60);
+    rig.act(|cluster| cluster.give_up_nodes(&["n4".into()])).unwrap();
+    let backup = rig.catalogue.clone();
+    rig.rejoin(4..5);
+    lose_all_but_the_last(&mut rig, 5);
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..4);
+    rig.wait(60);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start 1 more"));
+}
+
+#[test]
+fn a_node_that_has_been_drained_and_emptied_since_stands_in_for_none() {
+    let mut rig = Rig::new(5, None);
+    rig.issue_token("eve", "hers");
+    let backup = rig.catalogue.clone();
+    rig.act(|cluster| cluster.drain("n4")).unwrap();
+    lose_all_but_the_last(&mut rig, 4);
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..3);
+    rig.start_with_empty_disk(4);
+    rig.wait(60);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start 1 more"));
+}
+
+#[test]
+fn a_backup_with_grants_and_no_token_awaits_them_too() {
+    let mut rig = Rig::new(4, None);
+    rig.grant("*", "eve", &[]);
+    let backup = rig.catalogue.clone();
+    lose_all_but_the_last(&mut rig, 4);
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..3);
+    rig.wait(60);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start 1 more"));
+}
+
+/// Leaves the last of so many `nodes` as the only witness of what follows.
+fn lose_all_but_the_last(rig: &mut Rig, nodes: usize) {
+    rig.wait(60);
+    for node in 0..nodes - 1 {
+        rig.kill(node);
+        rig.wait(60);
+    }
+}
+
+#[test]
+fn a_restore_that_an_earlier_release_has_led_on_replaces_no_newer_backup() {
+    let mut rig = Rig::new(2, None);
+    let old = rig.catalogue.clone();
+    rig.submit(vec![lone(0, "a")]);
+    let newer = rig.catalogue.clone();
+    rig.cut_power(restored(old, 50), 51, config());
+    rig.rejoin(0..2);
+    let mut root = rig.root();
+    root["history"].as_object_mut().unwrap().remove("skipped").unwrap();
+    rig.catalogue.insert(format!("cluster/{}", root["cluster"]), root.to_string().into()).unwrap();
+    rig.hand_over();
+    assert!(crate::has_forgotten(&rig.catalogue, &newer));
+}
+
+#[test]
 fn a_restore_waits_for_a_dead_machine_only_if_it_has_tokens_and_lacks_the_last_voters() {
     for (has_token, voters_change, is_store_empty, goes_on) in [
         (false, true, true, true),
