@@ -23,8 +23,8 @@ Each second, a slow node is charged `1 − its speed / the speed of the slowest 
 only for the share of it that is in use. The node is shunned when the sum passes the *price*:
 
 - the unsaved work on it, less what it has been charged. That is the age of a load or a build, or the mean of its passes' times since their checkpoints;
-- the time to build its passes' layouts again, at the rate that the scheduler assumes at first;
-- the time that shunning has thrown away before;
+- the time to build its passes' layouts again, at the rate that the scheduler assumes at first, or the time that they took if that is more;
+- the time that shunning has thrown away before, and that of layouts which were dropped because nodes had come back;
 - less 20 s, so that short work leaves it out at once, as before.
 
 The third term ends the class. It at least doubles whenever the same work is stopped again, until no node can cost as much before the work ends. A tenth of a second of it is forgotten each

@@ -12,6 +12,9 @@ Writes had the same fault. A long request is now waited for while its member ans
 
 **Test.** `crates/catalogue/tests/catalogue/slow_link.rs`, at 100 kB/s on a real etcd.
 
+The first case gives the standby 60 s, which is less than its bytes need. With more time it led after 35 s and answered after 66 s, at `d96e0161` and at `f427a203`. The one link of 12 Mbit/s, which all
+processes share, carried 93 MB meanwhile, so it was full. etcd held 18 MB for the 4 MB of batches.
+
 **Cost.** A leader's first large write takes up to four more round trips. A member that hangs during a long request is passed over after 3 s, not 2 s.
 
 **Attempt to break it.** None yet.

@@ -7,7 +7,7 @@ use phantom_protocol::RunId;
 use tracing::warn;
 
 use super::{Cluster, REVIEW};
-use crate::ids::NodeId;
+use crate::ids::{LayoutId, NodeId};
 use crate::membership::{Need, Stake};
 use crate::runs::{Attempt, Work};
 use crate::scheduler::{Measurements, Shape};
@@ -92,6 +92,14 @@ impl Cluster {
         self.members.weigh_shunning(&stakes);
     }
 
+    /// A shunned node that returns has the layouts replaced that were built without it. That is a part of what shunning costs.
+    pub(super) fn forfeit_if_outgrown(&mut self, id: LayoutId) {
+        let layout = self.runs.layout(id);
+        if layout.group.spans_ring() && layout.group.ring_size() < self.members.ring().nodes().len() {
+            self.members.note_forfeit(layout.building);
+        }
+    }
+
     fn stake_in(&self, node: NodeId) -> Stake {
         let now = self.cx.now();
         let mut stake = Stake::default();
@@ -109,7 +117,9 @@ impl Cluster {
                     passes.push(age.min(now - pass.saved_at));
                     let shape = Shape::of(self.view(), pass.record.snapshot, attempt.group.nodes());
                     let seconds = Measurements::default().seconds_to_form(shape);
-                    stake.rebuilding = stake.rebuilding.max(Duration::from_secs_f64(seconds));
+                    let last_time =
+                        attempt.layout().map_or(Duration::ZERO, |id| self.runs.layout(id).building);
+                    stake.rebuilding = stake.rebuilding.max(Duration::from_secs_f64(seconds)).max(last_time);
                 }
                 // It would be rerouted, and begin again to store what it has computed.
                 Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {

@@ -117,6 +117,11 @@ impl Membership {
         }
     }
 
+    /// Adds to the time that shunning has thrown away.
+    pub fn note_forfeit(&mut self, forfeit: Duration) {
+        self.patience_with_slow_nodes += forfeit;
+    }
+
     /// Forgets some of the time that shunning has thrown away, as so much more has `passed`.
     pub fn forget_forfeits(&mut self, passed: Duration) {
         let forgotten = passed / SECONDS_TO_FORGET_ONE;
@@ -195,7 +200,7 @@ impl Membership {
                 forfeit = forfeit.max(undone);
             }
         }
-        self.patience_with_slow_nodes += forfeit;
+        self.note_forfeit(forfeit);
         has_changed
     }
 }

@@ -406,11 +406,13 @@ impl Attempt {
 
     /// The layout that a complete attempt leaves on its members, if it leaves one.
     pub fn built_layout(&self, now: Duration) -> Option<Layout> {
-        let (snapshot, censuses) = match (&self.work, &self.progress) {
+        let (snapshot, censuses, building) = match (&self.work, &self.progress) {
             (Work::Load(_), Progress::Load(load)) if load.with_layout == self.group.nodes().len() => {
-                (self.run, load.censuses)
+                (self.run, load.censuses, Duration::ZERO)
             }
-            (Work::Layout(snapshot), Progress::Layout(layout)) => (*snapshot, layout.censuses),
+            (Work::Layout(snapshot), Progress::Layout(layout)) => {
+                (*snapshot, layout.censuses, now - self.started_at)
+            }
             _ => return None,
         };
         let group = self.group.clone();
@@ -420,6 +422,7 @@ impl Attempt {
             group,
             censuses,
             built_at: now,
+            building,
             used_at: now,
             vacated_since: None,
             is_stalled: false,

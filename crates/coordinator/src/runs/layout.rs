@@ -20,6 +20,8 @@ pub struct Layout {
     /// When it was built, or when a pass last started on it.
     pub used_at: Duration,
     pub built_at: Duration,
+    /// How long it took to build, unless a load left it.
+    pub building: Duration,
     /// When its passes were asked to save, so that it can be dropped.
     pub vacated_since: Option<Duration>,
     /// Whether a member is silent, so that nothing starts on it.

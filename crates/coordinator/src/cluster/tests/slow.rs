@@ -229,6 +229,40 @@ fn work_ends_on_128_shared_machines_of_which_other_ones_are_slow_every_minute() 
     }
 }
 
+/// Of twelve machines another is slow in each `turn`, and a layout takes `building` seconds. Returns when the first attempt at a
+/// pass began that was left to run for a minute, if one was within ten.
+fn seconds_thrown_away(turn: u64, building: u64) -> Option<u64> {
+    let mut rig = Rig::new(12, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.held_builds = Some(Vec::new());
+    let began_at = rig.now;
+    (0..600).find_map(|second| {
+        rig.cores.fill(8);
+        rig.cores[(second / turn % 12) as usize] = 1;
+        rig.wait(1);
+        let attempt = rig.cluster.runs.attempts().next()?;
+        let (started_at, is_pass) = (attempt.started_at, attempt.pass().is_some());
+        let age = (rig.now - started_at).as_secs();
+        if !is_pass && age >= building {
+            for (node, built) in rig.held_builds.replace(Vec::new()).unwrap() {
+                rig.tell(node, built);
+            }
+        }
+        (is_pass && age >= 60).then(|| (started_at - began_at).as_secs())
+    })
+}
+
+#[test]
+fn a_pass_is_soon_left_to_run_while_slowness_wanders_however_long_its_layouts_take() {
+    for turn in [3, 5, 7, 10, 20] {
+        for building in [1, 4, 13, 40, 60] {
+            let seconds = seconds_thrown_away(turn, building);
+            let is_soon = seconds.is_some_and(|seconds| seconds <= 45 + 3 * building);
+            assert!(is_soon, "{seconds:?} s, with turns of {turn} s and layouts of {building} s");
+        }
+    }
+}
+
 #[test]
 fn work_ends_although_a_machine_all_but_stops_whenever_it_is_nearly_done() {
     for is_a_load in [true, false] {
