@@ -301,6 +301,7 @@ fn no_url_is_taken_for_a_local_folder() -> Result<()> {
 fn a_job_that_is_rerun_while_its_batch_is_followed_is_downloaded() -> Result<()> {
     let fixture = two_nights()?;
     search(&fixture, "monday")?.succeed()?;
+    let earlier = fixture.job("near")?.id;
     let aside = fixture.path("out/.earlier-near");
     // With one machine, no job can end by itself.
     let node = fixture.cluster.status()?.nodes.remove(0);
@@ -309,7 +310,8 @@ fn a_job_that_is_rerun_while_its_batch_is_followed_is_downloaded() -> Result<()>
     let jobs = [json!({"name": "near", "algorithm": "bfs", "sources": [2]}), json!({"algorithm": "degree"})];
     let submit = fixture.submit("monday", &jobs)?.path("--out", fixture.path("out")).spawn()?;
     eventually(|| aside.join("_SUCCESS").exists().then_some(()).context("nothing is set aside"))?;
-    let id = fixture.job("near")?.id;
+    // The table goes aside before the batch is submitted, and until then the name is the earlier job's.
+    let id = fixture.await_job("near", |job| job.id != earlier)?.id;
     fixture.command(&format!("cancel {id}")).succeed()?;
     eventually(|| names(&aside).is_empty().then_some(()).context("the cancellation has not been seen"))?;
     fixture.command(&format!("rerun {id}")).succeed()?;
