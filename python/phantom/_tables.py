@@ -4,10 +4,11 @@ import json
 import numbers
 import sys
 import warnings
-from collections import Counter
-from collections.abc import Callable, Iterable, Mapping, Sequence
+from collections import Counter, deque
+from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, ValuesView
 from datetime import date, datetime, time, timedelta
 from decimal import Decimal
+from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
@@ -78,6 +79,13 @@ def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:
     for name, values in columns.items():
         if isinstance(values, Mapping | set | frozenset | str | bytes | bytearray):
             raise TypeError(f"the column `{name}` is a {type(values).__name__}; give a list of its values")
+    indexes = {name: it.index for name, it in columns.items() if _is_a(it, "pandas", "Series")}
+    for (one, labels), (other, other_labels) in pairwise(indexes.items()):
+        if not labels.equals(other_labels) and set(labels) == set(other_labels):
+            raise ValueError(
+                f"`{one}` and `{other}` have their labels in different orders; give a DataFrame to match "
+                "their rows by label, or lists to match them by position"
+            )
     return columns
 
 
@@ -90,6 +98,8 @@ def _exact_column(values: Any) -> Any:
             if values.dtype == sys.modules["polars"].Object
             else values.to_arrow()
         )
+    if isinstance(values, Iterator | KeysView | ValuesView | deque):
+        values = list(values)
     if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
         return values
     types = set(map(type, values))

@@ -1,6 +1,6 @@
 """One table of extreme values goes in and comes out by every way, and no name or argument is misread."""
 
-from datetime import timedelta
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from uuid import UUID
@@ -296,6 +296,22 @@ def test_an_integer_of_128_bits_is_not_taken_for_bytes(
         cluster.load(name, path, path, src="id")
     with pytest.raises(phantom.InvalidInput, match="neither integers nor strings"):
         cluster.load(f"{name}2", path, src="x", string_ids=True)
+
+
+def test_a_column_that_is_no_list_keeps_its_times(cluster: phantom.Cluster, name: str) -> None:
+    times = {1: date(2026, 3, 1), 2: datetime(2026, 3, 1, 5)}
+    for number, column in enumerate([times.values(), iter(times.values())]):
+        graph = cluster.load(
+            f"{name}{number}", {"src": [1, 1], "dst": [2, 3], "at": column}, edge_columns="at"
+        )
+        assert [it.hour for it in graph.edges_at(1).sort_by("dst")["at"].to_pylist()] == [0, 5]
+
+
+def test_series_that_could_be_matched_in_two_ways_are_refused(cluster: phantom.Cluster, name: str) -> None:
+    ids = pd.Series([1, 2, 3])
+    with pytest.raises(phantom.InvalidInput, match="different orders"):
+        cluster.load(name, {"src": ids, "dst": ids.sort_values(ascending=False)})
+    assert cluster.load(name, {"src": ids[:-1], "dst": ids[1:]}).edges == 2
 
 
 def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Cluster, name: str) -> None:

@@ -29,7 +29,7 @@ pub async fn iterate(
     tolerance: f64,
 ) -> Result<Ranks> {
     let vertices = graph.vertices();
-    let scale = if is_weighted { Some(graph.weight_scale().await?) } else { None };
+    let scale = if is_weighted { Some(graph.unchecked_weight_scale().await?) } else { None };
     let shares = graph.mailbox();
     let degree = graph.field::<f64>();
     graph.vertex_map(&vertices, |v| shares.send(v, Sum(1.0)));

@@ -254,8 +254,15 @@ fn scale_for(exponents @ [Max(most), Max(minus_least)]: Exponents) -> Result<f64
 }
 
 impl Graph {
-    /// The scale of the job's weights.
-    pub async fn weight_scale(&mut self) -> Result<WeightScale> {
+    /// A power of two by which to multiply the job's weights, so that their sums and the inverses of those are finite. It fails if
+    /// the rows of any pair add up to the largest float, even outside the job's graph.
+    pub async fn weight_scale(&mut self) -> Result<f64> {
+        let scale = self.unchecked_weight_scale().await?;
+        scale.check(f64::INFINITY).map(|()| scale.factor)
+    }
+
+    /// The same for a program that [checks](WeightScale::check) its own degrees.
+    pub async fn unchecked_weight_scale(&mut self) -> Result<WeightScale> {
         let input = self.edge_input().filter(|_| !self.engine.is_replaying());
         let here = input.map_or(Exponents::NOTHING, |input| self.engine.exponents_here(&input));
         WeightScale::new(self.engine.reduce(&[here]).await?[0])

@@ -29,8 +29,8 @@ pub fn read(encoded: &[u8]) -> Option<BTreeMap<usize, Hint>> {
     let options = VerifierOptions { max_apparent_size: MOST_EXPANSION * bytes.len(), ..Default::default() };
     let schema = arrow_ipc::root_as_message_with_opts(&options, message).ok()?.header_as_schema()?;
     let hint = |(number, field): (usize, arrow_ipc::Field)| {
-        if let Some(integer) = field.type_as_int() {
-            return (integer.bitWidth() > 64).then_some((number, Hint::WideInteger));
+        if field.type_as_int().is_some_and(|integer| integer.bitWidth() > 64) {
+            return Some((number, Hint::WideInteger));
         }
         let noted = |key| field.custom_metadata()?.iter().find(|pair| pair.key() == Some(key))?.value();
         if noted("ARROW:extension:name") == Some("pandas.period") {
