@@ -14,4 +14,5 @@
 
 **Cost.** Such ids are copied once more. A program that gave them with their spaces must leave those out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that `id = parent` then matched nothing, where `parent` is a `char(n)` too. A snapshot does not record the type of its ids, so they count as a `char(n)` wherever it has such a column.
+Plain strings as ids thus equal a `char(n)` that differs only in its padding, which in Spark they do not. `test_an_id_equals_a_char_that_has_its_padding` has the case that was found.

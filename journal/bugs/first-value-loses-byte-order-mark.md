@@ -15,6 +15,6 @@ Keeping the mark would change its first id, and refusing would stop it from load
 
 **Test.** `an_id_does_not_lose_a_byte_order_mark_in_one_place_and_keep_it_in_another` in `crates/tables/tests/tables/guesses.rs`. The test after it is expected to fail.
 
-**Cost.** One more byte is looked at for each id that is text.
+**Cost.** The start of each id that is text is looked at.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found a mark after a space that was not refused, and now is.

@@ -8,7 +8,7 @@
 
 **Cause.** The table was the job's own, so no flag was asked for. [Exports kept theirs](rerun-export-deletes-adopted-files.md), and downloads did not.
 
-**Fix.** Without `--replace`, a marked `result.parquet` of the same job and question stays, and the draft is dropped.
+**Fix.** Without `--replace`, a whole `result.parquet` of the same job and question stays, and the draft is dropped.
 
 **Test.** `a_repeated_download_changes_no_file_unasked` in `crates/publish/src/tests/rule.rs`.
 

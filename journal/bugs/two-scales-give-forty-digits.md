@@ -14,4 +14,4 @@
 
 **Cost.** Such a value can be filtered on, and printed among a few rows, but not saved. Each value is measured once on its way out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that a `DECIMAL(38,0)` beside fractions was given only the 20 digits of an integer. Any whole column now has 38.

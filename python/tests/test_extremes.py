@@ -159,6 +159,25 @@ def test_a_weight_beyond_any_float_fails_only_the_ranks_that_need_it(
         ranks(where="id > 1")
 
 
+SHARED = pytest.mark.xfail(raises=phantom.JobFailed, reason="heavy-pair-outside-where-fails-pagerank")
+
+
+@pytest.mark.parametrize("heavy", [[1e160], pytest.param([1e308, 1e308], marks=SHARED)])
+def test_another_jobs_heavy_edge_leaves_the_ranks_alone(
+    cluster: phantom.Cluster, name: str, heavy: list[float]
+) -> None:
+    edges = {
+        "src": [1, 2, 3] + [1] * len(heavy),
+        "dst": [2, 3, 1] + [0] * len(heavy),
+        "w": [1e-160, 1, 1, *heavy],
+    }
+    job = {"algorithm": "pagerank", "weight": "w"}
+    batch = cluster.load(name, edges, edge_columns="w").submit(
+        [{"name": "own", "where": "id <> 0", **job}, {"name": "all", **job}]
+    )
+    assert batch["own"].to_arrow()["rank"].to_pylist() == pytest.approx([1 / 3] * 3)
+
+
 def test_files_of_two_scales_give_a_decimal_of_38_digits_or_an_error(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:

@@ -131,6 +131,45 @@ def test_the_padding_of_a_char_is_no_part_of_an_id(
     assert cluster.load(f"{name}2", tmp_path, src="p", dst="c", edge_where="p = 'b' AND c = 'c'").edges == 1
 
 
+def test_an_id_equals_a_char_that_has_its_padding(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    table = tmp_path / "table"
+    table.mkdir()
+    delta_table(table, chars("c", 4), chars("p", 4), chars("owner", 6))
+    append(table, 1, "a   ", c=["b   "], owner=["a     "])
+    append(table, 2, "b   ", c=["a   "], owner=["a     "])
+    tables: dict[str, Any] = {
+        "edges": table,
+        "vertices": table,
+        "src": "p",
+        "dst": "c",
+        "id": "c",
+        "edge_columns": "owner",
+    }
+    jobs = tmp_path / "jobs.jsonl"
+    asked = [
+        {"name": "own", "algorithm": "cc", "where": "id = owner"},
+        {"name": "paid", "algorithm": "degree", "edge_where": "src = owner"},
+        {
+            "name": "far",
+            "algorithm": "aggregate",
+            "direction": "out",
+            "values": {"n": "sum(other.id = self.owner)"},
+        },
+    ]
+    jobs.write_text("\n".join(map(json.dumps, asked)))
+    with pytest.warns(match="`id` was left out"):
+        graph = cluster.load(name, **tables)
+    batch = graph.submit(jobs)
+    assert batch["own"].to_arrow()["id"].to_pylist() == ["a"]
+    assert batch["paid"].to_arrow().sort_by("id")["out_degree"].to_pylist() == [1, 0]
+    assert batch["far"].to_arrow().sort_by("id")["n"].to_pylist() == [0, 1]
+    assert graph.edges_at("a", edge_where="src = owner").num_rows == 1
+    batch.save(tmp_path / "out")
+    phantom.verify(jobs, results=tmp_path / "out", **tables)
+
+
 def test_a_partition_may_be_widened_from_dates_to_times(cluster: phantom.Cluster, tmp_path: Path) -> None:
     delta_table(tmp_path, {"name": "p", "type": "timestamp_ntz"})
     append(tmp_path, 1, "2026-03-01")

@@ -15,13 +15,18 @@ const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday
 
 /// Whether `text` starts as a date in any usual order does, such as `2022-09-03`, `3.9.2022`, `9/3/22` or `Sep 3, 2022`.
 pub fn looks_like_date(text: &[u8]) -> bool {
-    (is_in_figures(text) || is_in_words(text)) && !goes_on_as_a_name(text)
+    (is_in_figures(text) || is_in_words(text)) && !is_address(text)
 }
 
-/// Whether letters that are no time follow the first three words without a space, as in `jan12.1985@example.com`.
-fn goes_on_as_a_name(text: &[u8]) -> bool {
-    let is_name = |word: &[u8]| word[0].is_ascii_alphabetic() && !matches!(word, b"T" | b"Z");
-    !text.iter().any(|byte| b" :".contains(byte)) && words(text).skip(3).any(is_name)
+/// Whether `text` is an e-mail address. One may start as a date does: `jan12.1985@example.com`.
+fn is_address(text: &[u8]) -> bool {
+    let mut parts = text.split(|&byte| byte == b'@').skip(1);
+    !text.contains(&b' ')
+        && parts.any(|domain| {
+            domain.contains(&b'.')
+                && !domain.contains(&b':')
+                && domain.last().is_some_and(u8::is_ascii_alphabetic)
+        })
 }
 
 /// Whether `text` looks like a date, and has numbers that could be a day and a month. Databases write `0000-00-00` for none.

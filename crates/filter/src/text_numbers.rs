@@ -22,14 +22,7 @@ pub struct Sizes {
 impl Sizes {
     /// There are none unless `text` is a number in some format.
     pub fn of(text: &[u8]) -> Option<Self> {
-        let text = str::from_utf8(text).ok()?;
-        // A telephone number, such as `+34 612 345 678`.
-        if text.starts_with('+')
-            && text.matches(' ').count() > 1
-            && text.ends_with(|c: char| c.is_ascii_digit())
-        {
-            return None;
-        }
+        let text = str::from_utf8(text).ok().filter(|text| !is_telephone_number(text))?;
         let is_mark = |mark| MINUSES.contains(&mark) || OTHER_MARKS.contains(mark);
         let digits =
             Some(text.trim_matches(is_mark)).filter(|it| it.starts_with(|c: char| c.is_ascii_digit()))?;
@@ -52,6 +45,12 @@ impl Sizes {
              write numbers as plainly as -1234.5, and times of day as 09:05 or 21:05"
         )))
     }
+}
+
+/// Whether `text` is like `+48 601 234 567`. As an amount it would be over ten billion, with a plus and no fraction.
+fn is_telephone_number(text: &str) -> bool {
+    let Some(number) = text.strip_prefix('+') else { return false };
+    number.split(' ').all(is_digits) && number.bytes().filter(u8::is_ascii_digit).count() > 10
 }
 
 /// The number that `text` spells with this decimal `point`, if `separator` or a space may part its thousands.

@@ -116,18 +116,21 @@ impl Snapshot {
     /// The columns that a filter may name: the properties, then `id`. An early snapshot may have a property that is
     /// called `id` too, which no filter sees.
     pub fn filterable(&self) -> Vec<Field> {
-        let id = Field::new("id", self.id_kind());
+        let id = self.id_field("id");
         self.fields.iter().filter(|field| field.name != "id").cloned().chain([id]).collect()
     }
 
     /// The columns of a row of edges: `src`, `dst`, and then the edge columns.
     pub fn row_fields(&self) -> Vec<Field> {
-        let ends = ["src", "dst"].map(|end| Field::new(end, self.id_kind()));
+        let ends = ["src", "dst"].map(|end| self.id_field(end));
         [&ends[..], &self.edge_fields].concat()
     }
 
-    fn id_kind(&self) -> Kind {
-        if self.text_ids { Kind::Text } else { Kind::Int }
+    /// Ids have lost any padding, so beside columns that have kept theirs they compare as a `char(n)` does.
+    fn id_field(&self, name: &str) -> Field {
+        let is_padded =
+            self.text_ids && self.fields.iter().chain(&self.edge_fields).any(|field| field.is_padded);
+        Field { is_padded, ..Field::new(name, if self.text_ids { Kind::Text } else { Kind::Int }) }
     }
 }
 

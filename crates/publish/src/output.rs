@@ -93,7 +93,7 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
         let litter = contents.drafts.iter().filter(|&other| Some(other) != name.as_ref()).cloned().collect();
         let change = Change { litter, draft: name, ..Change::default() };
         // It is the very same table, but may have its rows in another order, and a lake's table may have adopted it.
-        let is_in_place = contents.has_marker && contents.origins().map(|(name, _)| name).eq([RESULT_FILE]);
+        let is_in_place = contents.origins().map(|(name, _)| name).eq([RESULT_FILE]);
         Ok(Some(match is_in_place && !publisher.replace {
             true => Change { kept: [RESULT_FILE.to_owned()].into(), ..change },
             false => Change { new: vec![(source, RESULT_FILE.to_owned())], ..change },

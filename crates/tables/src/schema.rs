@@ -194,7 +194,8 @@ fn fields<'a>(
 
 /// What holds all the decimals and integers of a column, unless some file does not say how long its values are.
 fn precision<'a>(evidence: impl Iterator<Item = &'a Evidence>) -> Option<decimal::Precision> {
-    const OF_AN_INTEGER: [usize; 2] = [20, 0];
+    // A decimal without a fraction passes for an integer.
+    const OF_AN_INTEGER: [usize; 2] = [38, 0];
     let declared = evidence.map(|evidence| match evidence {
         Evidence::Decimal(precision) => Some(precision.map(usize::from)),
         Evidence::Declared(Kind::Int) => Some(OF_AN_INTEGER),

@@ -300,7 +300,8 @@ impl Kernel {
                     let received = sum[lane] * C::SCALE;
                     let arrival =
                         Arrival { lane, received, dangling: dangling[lane], is_source: is_source[lane] };
-                    let amount = is_in[lane] * amount(arrival);
+                    // Outside a lane a heavy edge may have brought infinity, which no product would turn into zero.
+                    let amount = std::hint::select_unpredictable(is_in[lane] > 0.0, amount(arrival), 0.0);
                     let edges = if degrees[lane] > 0.0 { degrees[lane] } else { 1.0 };
                     // The difference is 1 for a vertex with no out-edge, and else 0.
                     now_dangling[lane] += amount * (edges - degrees[lane]);

@@ -210,7 +210,7 @@ impl Reader {
             dialect.header_mark.is_some_and(|mark| mark.may_end_in(last) || (0..shape.width).any(is_id_name))
         };
         let may_be_marked = |run: &Run, row| {
-            self.id_positions.iter().any(|&at| run.first_byte(row, at) == BYTE_ORDER_MARK[0])
+            self.id_positions.iter().any(|&at| run.cell(row, at).text.starts_with(BYTE_ORDER_MARK))
         };
         let is_sure = |run: &Run, row| {
             let first = run.first_byte(row, 0);

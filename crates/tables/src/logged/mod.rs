@@ -157,6 +157,8 @@ impl LoggedTable {
         let naming = Naming::of(&self.table);
         let widths =
             BTreeMap::from_iter(self.table.columns.iter().filter_map(|column| match column.declared {
+                // Ids lose their padding, so they are given none.
+                _ if ids.iter().any(|id| id.name.eq_ignore_ascii_case(&column.name)) => None,
                 Type::Char(width) => Some((column.name.clone(), width)),
                 _ => None,
             }));

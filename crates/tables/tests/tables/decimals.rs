@@ -144,6 +144,9 @@ fn a_columns_precision_holds_that_of_every_file() {
     let files = Files::new(&[("e/a", &file(0, 9, 2)), ("e/b", &file(1, 18, 4)), ("e/c", &file(2, 18, 1))]);
     let plan = Input { edge_columns: vec!["x".into()], ..files.input() }.plan().unwrap();
     assert_eq!(plan.edge_fields[0].precision, Some([21, 4]));
+    let files = Files::new(&[("e/a", &file(0, 38, 0)), ("e/b", &file(1, 20, 2))]);
+    let plan = Input { edge_columns: vec!["x".into()], ..files.input() }.plan().unwrap();
+    assert_eq!(plan.edge_fields[0].precision, Some([38, 2]));
 }
 
 #[test]

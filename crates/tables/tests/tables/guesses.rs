@@ -285,6 +285,8 @@ fn rows_between_two_stray_quotes_are_refused() {
 #[test]
 fn an_id_does_not_lose_a_byte_order_mark_in_one_place_and_keep_it_in_another() {
     assert_refused(&edges("src,dst\na,b\nb,\u{feff}c\n\u{feff}c,a\n").input(), "byte order mark");
+    let spaced = format!("src, dst\n{0}b, \u{feff}c\n{0}", "a, b\n".repeat(100));
+    assert_refused(&edges(&spaced).input(), "byte order mark");
     let quoted = rows(&edges("src,dst\nc,\"\u{feff}c\"\n\"\u{feff}c\",c\n").input()).unwrap();
     assert_eq!(quoted, ["'c' '\u{feff}c'", "'\u{feff}c' 'c'"]);
     // These start with the same byte as the mark.

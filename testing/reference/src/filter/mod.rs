@@ -10,7 +10,6 @@ mod tokens;
 use std::cmp::Ordering;
 
 use anyhow::{Context, Result, ensure};
-use phantom_format::jobs::Id;
 use rayon::prelude::*;
 
 pub(crate) use self::arithmetic::{Width, double};
@@ -47,7 +46,7 @@ pub(crate) enum Expression<'g> {
     Decimal(&'g Property, &'g Property),
     /// A column of another job's result.
     Used(&'g [Value]),
-    Id(&'g [Id]),
+    Id(&'g Graph),
     /// A column at the far end.
     Other(Box<Self>),
     /// A column of the row.
@@ -184,6 +183,9 @@ impl<'g> Expression<'g> {
     fn is_padded(&self) -> bool {
         match self {
             Self::Property(property) => property.is_padded,
+            Self::Id(graph) | Self::End(graph, _) => {
+                graph.columns.values().chain(graph.edge_columns.values()).any(|column| column.is_padded)
+            }
             Self::Other(column) | Self::OfRow(column) => column.is_padded(),
             _ => false,
         }
@@ -229,7 +231,7 @@ impl<'g> Expression<'g> {
                 (Value::Float(float), _) => Value::Exact(*float, None),
                 _ => Value::Null,
             },
-            Self::Id(ids) => Value::from(&ids[v]),
+            Self::Id(graph) => Value::from(&graph.ids()[v]),
             Self::Other(column) => column.value([other; 3])?,
             Self::OfRow(column) => column.value([number; 3])?,
             Self::End(graph, end) => Value::from(&graph.ids()[graph.row_ends()[number][*end] as usize]),

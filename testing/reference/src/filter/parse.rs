@@ -213,7 +213,7 @@ impl<'g> Parser<'g> {
         let property = stored(&self.graph.columns, name);
         match property.or(self.used.0.get(name).map(|values| Expression::Used(values))) {
             Some(column) => Ok(column),
-            None if name == "id" => Ok(Expression::Id(self.graph.ids())),
+            None if name == "id" => Ok(Expression::Id(self.graph)),
             None => bail!("there is no column {name:?}"),
         }
     }
