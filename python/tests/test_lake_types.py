@@ -150,7 +150,7 @@ def test_an_id_equals_a_char_that_has_its_padding(
     jobs = tmp_path / "jobs.jsonl"
     asked = [
         {"name": "own", "algorithm": "cc", "where": "id = owner"},
-        {"name": "paid", "algorithm": "degree", "edge_where": "src = owner"},
+        {"name": "paid", "algorithm": "bfs", "sources": ["a"], "edge_where": "src = owner"},
         {
             "name": "far",
             "algorithm": "aggregate",
@@ -163,7 +163,7 @@ def test_an_id_equals_a_char_that_has_its_padding(
         graph = cluster.load(name, **tables)
     batch = graph.submit(jobs)
     assert batch["own"].to_arrow()["id"].to_pylist() == ["a"]
-    assert batch["paid"].to_arrow().sort_by("id")["out_degree"].to_pylist() == [1, 0]
+    assert batch["paid"].to_arrow().sort_by("id")["id"].to_pylist() == ["a", "b"]
     assert batch["far"].to_arrow().sort_by("id")["n"].to_pylist() == [0, 1]
     assert graph.edges_at("a", edge_where="src = owner").num_rows == 1
     batch.save(tmp_path / "out")
