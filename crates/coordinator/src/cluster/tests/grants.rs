@@ -248,3 +248,18 @@ fn a_column_is_closed_by_its_name_in_the_capitals_of_any_language() {
         assert!(!rights.is_open(column), "{column}");
     }
 }
+
+/// An open bug: see `journal/bugs/narrowed-grant-fails-sound-jobs.md`.
+#[test]
+#[should_panic = "sound jobs have failed"]
+fn closing_a_column_fails_no_job_that_does_not_name_it_however_long_the_jobs_are() {
+    let mut rig = Rig::new(2, None);
+    rig.grant("g", "ann", &[]);
+    let filter = format!("id IN ({})", Vec::from_iter((0..80_000).map(|id| id.to_string())).join(","));
+    let job =
+        |number| json!({"name": format!("j{number}"), "user": "ann", "algorithm": "cc", "where": filter});
+    rig.submit_as_ann("g", (0..12).map(job).collect()).unwrap();
+    assert_eq!(rig.cluster.tables.jobs.open().count(), 12);
+    rig.grant("g", "ann", &["secret"]);
+    assert_eq!(rig.cluster.tables.jobs.open().count(), 12, "sound jobs have failed");
+}

@@ -56,3 +56,14 @@ fn a_load_ends_if_its_client_is_refused_or_stays_away() {
         assert_eq!((listed(&rig), rig.job(1).state), (0, JobState::Failed));
     }
 }
+
+/// An open bug: see `journal/bugs/batch-fails-when-load-client-is-gone.md`.
+#[test]
+#[should_panic = "its batch has failed"]
+fn a_load_outlasts_both_its_leader_and_its_client() {
+    let mut rig = Rig::awaiting(&load_request("own", "h", 1000, None));
+    rig.hand_over();
+    assert_eq!(rig.job(1).state, JobState::Queued);
+    rig.wait(310);
+    assert_ne!(rig.job(1).state, JobState::Failed, "its batch has failed");
+}

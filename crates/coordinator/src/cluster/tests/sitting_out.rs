@@ -232,3 +232,19 @@ fn nodes_that_share_a_disk_share_its_room() {
     assert!(copies_on_small_disks([0, 1, 2]) > 3);
     assert_eq!(copies_on_small_disks([0, 0, 0]), 3);
 }
+
+/// An open bug: see `journal/bugs/full-disks-fail-a-sound-job.md`.
+#[test]
+#[should_panic = "it has not waited for room"]
+fn a_job_waits_while_another_program_has_filled_every_disk() {
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "a")]);
+    assert_eq!(rig.job(1).state, JobState::Running);
+    for second in 0..600 {
+        if !rig.passes.is_empty() {
+            rig.fail(second % 2, Fault::Disk(address(second % 2), "the disk is full".into()));
+        }
+        rig.wait(1);
+    }
+    assert_ne!(rig.job(1).state, JobState::Failed, "it has not waited for room");
+}
