@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found [the same for a node that is down](drain-wait-of-down-node-never-ends.md), which is mended.

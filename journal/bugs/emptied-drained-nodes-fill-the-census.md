@@ -12,4 +12,4 @@
 
 **Cost.** Such a restore needs `accept-loss` if a node has lost its disk too.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that they [counted when they called again](emptied-nodes-count-after-reconnect.md), which is mended.

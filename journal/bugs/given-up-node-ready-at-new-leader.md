@@ -8,8 +8,8 @@
 
 **Fix.** Once a cluster has been used, every blank node awaits repair, whatever its name.
 
-**Test.** `nor_one_that_replaces_a_node_which_was_given_up` in `crates/coordinator/src/cluster/tests/certainty.rs`.
+**Test.** `a_change_of_leader_makes_no_heir_of_a_node_that_was_given_up_ready` in `crates/coordinator/src/cluster/tests/certainty.rs`.
 
 **Cost.** A machine that is added while the cluster waits for others is not ready until that wait has ended.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found [the same loss after the catalogue was given back](blank-node-ready-after-catalogue-returns.md), which is mended.

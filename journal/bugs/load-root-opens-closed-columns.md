@@ -14,6 +14,7 @@ that a file is closed to a user who has no grant at all. A link counts for where
 
 **Test.** `the_files_of_a_closed_column_cannot_be_loaded_by_any_path` and the next test in `tests/api/grants.rs`. In `tests/sandboxed/test_load_root_opens_closed_columns.py` she loads first, and it is expected to fail.
 
-**Cost.** She cannot load the open columns of those files either. The message for a survey has another field. Her survey lists the operator's folders that hold such a column, and waits if their storage is out.
+**Cost.** She cannot load the open columns of those files either. The message for a survey has another field. Her survey lists the operator's folders that hold such a column, if they are on a root's mount.
 
-**Attempt to break it.** It found that a file stayed open if the operator named it by a link or a glob outside the root, since only paths that were spelled inside one were resolved. All are now, with the links in the folders that they name.
+**Attempt to break it.** It found that a file stayed open if the operator named it by a link or a glob outside the root, since only paths that were spelled inside one were resolved. All that lead to a root's mount are now, with the links in the folders that they name.
+A second attempt found [a hang](operators-mount-blocks-users-loads.md), which is mended, and [more ways](closed-file-opens-beside-broken-link.md), which are open.

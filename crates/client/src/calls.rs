@@ -9,6 +9,7 @@ use phantom_api::*;
 use reqwest::Method;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
+use tokio::time::Instant;
 
 use crate::Client;
 use crate::leader::Tries;
@@ -39,7 +40,10 @@ impl Client {
     /// Drains a node, and waits until the cluster says that it has been drained.
     pub async fn drain_and_wait(&self, node: &str) -> Result<()> {
         self.drain(node).await?;
+        /// A drain that the catalogue knows of ends sooner than this, once no copy is missing.
+        const SETTLING: Duration = Duration::from_secs(10);
         let mut has_just_asked = true;
+        let mut hindered_at = Instant::now();
         let why = loop {
             let status = self.status().await?;
             let state =
@@ -61,6 +65,13 @@ impl Client {
                 if state.is_none_or(|state| state == ProcessState::Up) {
                     break "the catalogue has no record of this drain, and may have been lost or restored";
                 }
+            }
+            if state != Some(ProcessState::Down) || status.waiting.is_some() || status.under_replicated > 0 {
+                hindered_at = Instant::now();
+            } else if hindered_at.elapsed() > SETTLING {
+                // Of a node that is down, only the answer to this says whether it can leave.
+                self.drain(node).await?;
+                hindered_at = Instant::now();
             }
             has_just_asked = false;
             tokio::time::sleep(Duration::from_millis(250)).await;

@@ -1,9 +1,11 @@
 //! Keeps a user's load out of the files that hold a column which is closed to that user.
 
+use std::cell::LazyCell;
 use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use phantom_lake::split_version;
+use phantom_runtime::mounts::MountTable;
 use phantom_store::{Error, Walk, is_on_a_disk};
 
 use crate::finds::identity;
@@ -17,7 +19,8 @@ impl Closed {
     pub fn apart_from(input: &Input) -> Result<Self, Error> {
         let mut closed = Self(BTreeSet::new());
         let roots = input.roots.as_deref();
-        for path in input.closed.iter().filter(|path| may_lead_into(path, roots)) {
+        let mounts = LazyCell::new(MountTable::read);
+        for path in input.closed.iter().filter(|path| may_lead_into(path, roots, &mounts)) {
             closed.add(path).map_err(without_its_place)?;
         }
         let walk = Walk::within(roots);
@@ -70,12 +73,13 @@ fn places(path: &str, walk: &Walk) -> Result<Vec<PathBuf>, Error> {
     }
 }
 
-/// Whether `path` can name anything in the `roots`. Storage that cannot is not asked, so its outage holds no load up.
-fn may_lead_into(path: &str, roots: Option<&[String]>) -> bool {
+/// Whether `path` overlaps one of the `roots`, or leads to the mount of one. Other storage is not asked, so its outage holds no load up.
+fn may_lead_into(path: &str, roots: Option<&[String]>, mounts: &MountTable) -> bool {
     let fixed = globs::fixed_part(path);
-    let is_reached = |root: &String| match is_on_a_disk(path) {
-        true => is_on_a_disk(root),
-        false => fixed.starts_with(root.as_str()) || root.starts_with(fixed),
+    let is_reached = |root: &String| {
+        fixed.starts_with(root.as_str())
+            || root.starts_with(fixed)
+            || (is_on_a_disk(path) && mounts.mount_behind_links(fixed) == mounts.mount_behind_links(root))
     };
     roots.is_none_or(|roots| roots.iter().any(is_reached))
 }

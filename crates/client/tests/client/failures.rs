@@ -278,6 +278,27 @@ async fn a_job_that_is_removed_during_a_wait_is_not_passed_over() {
 }
 
 #[tokio::test]
+async fn the_drain_of_a_node_that_is_down_is_asked_for_again_while_no_copy_is_missing() {
+    let node = serde_json::json!({
+        "id": "node-0", "machine": "m", "pid": 1, "dir": "", "command": [], "url": "", "state": "down",
+        "memory": 0, "peak_memory": 0, "failures": 0,
+    });
+    let down = Status { nodes: vec![serde_json::from_value(node).unwrap()], ..Status::default() };
+    let drained = Status { drained: vec!["node-0".into()], ..Status::default() };
+    let requests = Mutex::new(0);
+    let leader = peer(move |request| {
+        let mut requests = requests.lock();
+        *requests += usize::from(request.starts_with("POST"));
+        Act::Answer(match request.starts_with("POST") {
+            true => "null".into(),
+            false => serde_json::to_string(if *requests < 2 { &down } else { &drained }).unwrap(),
+        })
+    });
+    let client = client(&[&leader.await]);
+    tokio::time::timeout(Duration::from_secs(90), client.drain_and_wait("node-0")).await.unwrap().unwrap();
+}
+
+#[tokio::test]
 async fn a_drain_has_ended_only_when_the_catalogue_says_that_the_node_was_drained() {
     let named = || vec!["node-0".to_owned()];
     let drained = || Status { drained: named(), ..Status::default() };

@@ -141,6 +141,10 @@ impl Cluster {
             self.revoke_everything();
         }
         self.admit_to_history(node, hello);
+        // Only the catalogue knows from now on that it was blank, and the keepers get no write before a stamp.
+        if self.members.roster().awaits_repair(node) && self.history.is_sound() {
+            self.history.stamp(&mut self.tables.root, &mut self.cx);
+        }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());
         self.tables.root.report_forgotten(&hello.process.id, self.replication.unlisted(&hello.stock));

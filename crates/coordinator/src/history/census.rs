@@ -53,11 +53,10 @@ impl History {
         self.census.gives_rights = gives_rights;
     }
 
-    /// Counts a node that belongs to no other cluster. A blank one may be on no roll, whatever its name.
+    /// Counts a node that belongs to no other cluster. One with no stamp has seen nothing, and may be on no roll whatever its name.
     pub(super) fn count_caller(&mut self, hello: &NodeHello, root: &Root) {
         let node = &hello.process.id;
-        if self.is_unproven() && hello.cluster.is_some() && !hello.process.spot && hello.drained_at.is_none()
-        {
+        if self.is_unproven() && hello.stamp.is_some() && !hello.process.spot && hello.drained_at.is_none() {
             self.census.callers.insert(node.clone());
         }
         self.census.shown = self.census.shown.max(hello.milestones.roll);

@@ -113,6 +113,10 @@ impl Roster {
         self.iter().filter(|(_, node)| node.session.is_none()).map(|(id, _)| id)
     }
 
+    pub fn awaits_repair(&self, node: NodeId) -> bool {
+        self.nodes[&node].record.awaits_repair
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.nodes[&node].record.draining
     }

@@ -242,7 +242,18 @@ fn a_change_of_leader_makes_no_blank_node_ready() {
 }
 
 #[test]
-fn nor_one_that_replaces_a_node_which_was_given_up() {
+fn that_a_node_awaits_repair_is_stamped_so_that_the_keepers_can_give_it_back() {
+    let mut rig = Rig::new(4, None);
+    rig.wait(30);
+    rig.held_repairs = Some(Vec::new());
+    rig.kill(0);
+    let before = rig.cluster.tables.root.latest_stamp();
+    rig.start_with_empty_disk(0);
+    assert!(rig.cluster.tables.root.latest_stamp() > before);
+}
+
+#[test]
+fn a_change_of_leader_makes_no_heir_of_a_node_that_was_given_up_ready() {
     let mut rig = Rig::new(4, None);
     rig.held_repairs = Some(Vec::new());
     rig.kill(0);

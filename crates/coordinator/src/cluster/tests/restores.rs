@@ -76,6 +76,9 @@ fn a_node_that_has_been_drained_and_emptied_since_stands_in_for_none() {
     rig.rejoin(0..3);
     rig.start_with_empty_disk(4);
     rig.wait(60);
+    // It has been welcomed, and knows the cluster's id when it calls again.
+    rig.rejoin(4..5);
+    rig.wait(60);
     assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start 1 more"));
 }
 
