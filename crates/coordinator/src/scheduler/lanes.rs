@@ -11,7 +11,7 @@ use serde_json::json;
 use super::decision::{Grant, NewPass};
 use super::queue::Queued;
 use super::slots::{SLOTS, SLOTS_WHEN_IDLE};
-use crate::effort::{Demand, WIDTHS};
+use crate::effort::{Demand, MANY_SWEEPS, WIDTHS};
 use crate::ids::LayoutId;
 use crate::runs::{Layout, memory};
 use crate::view::View;
@@ -99,6 +99,14 @@ impl Room {
     pub fn kept_for_an_express(&self) -> u64 {
         let bytes = self.grant(&[&SHORT_SEARCH]).bytes;
         if bytes <= self.bytes / 8 { bytes } else { 0 }
+    }
+
+    /// What a pass must leave free for a short search if any of its lanes is very long. That is all that the search needs, however
+    /// much of the room it is, provided that both fit.
+    pub fn kept_by_long_work(&self, grant: Grant, lanes: &[&Job]) -> u64 {
+        let bytes = self.grant(&[&SHORT_SEARCH]).bytes;
+        let is_long = lanes.iter().any(|job| self.algorithms.sweeps(job) > MANY_SWEEPS);
+        if is_long && grant.bytes + bytes <= self.bytes { bytes } else { 0 }
     }
 
     /// Whether a pass of so many bytes takes more than one slot's part of the room.

@@ -48,6 +48,7 @@ pub fn form(
     // A job that is alone in the queue, or would wait long, may be just as urgent as an express.
     let is_one_of_many = !urgency.is_beside_long_work && queue.len_on(first.snapshot) > 1;
     let kept = if is_one_of_many { room.kept_for_an_express().min(room.bytes - alone.bytes) } else { 0 };
+    let kept = kept.max(room.kept_by_long_work(alone, &[&first.job]));
     let room = room.reduced_to(room.bytes - kept);
     let free = free_memory(view, layout).saturating_sub(kept);
     let wait_for = |grant: Grant| wait_for_memory(view, layout, Grant { bytes: grant.bytes + kept, ..grant });

@@ -115,11 +115,10 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
         wait_for_memory(view, layout, if afresh.bytes <= room.bytes { afresh } else { grant })?;
         return Ok(Decision::DropCheckpoint(record.id));
     }
-    wait_for_memory(view, layout, grant)?;
-    Ok(Decision::ResumePass(
-        record.id,
-        room.with_spare_memory(grant, &lanes, free_memory(view, layout), true),
-    ))
+    let kept = room.kept_by_long_work(grant, &Vec::from_iter(record.open_lanes().map(|(_, job)| job)));
+    wait_for_memory(view, layout, Grant { bytes: grant.bytes + kept, ..grant })?;
+    let free = free_memory(view, layout).saturating_sub(kept);
+    Ok(Decision::ResumePass(record.id, room.with_spare_memory(grant, &lanes, free, true)))
 }
 
 /// Whether a pass's jobs must run apart, to show which is at fault. A pass that has a checkpoint first runs alone as it

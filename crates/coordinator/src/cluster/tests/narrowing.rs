@@ -2,7 +2,7 @@
 
 use phantom_protocol::memory::Shares;
 
-use super::waits::{PATIENCE_TO_RESUME, PROMISED, endless, with_room};
+use super::waits::{PATIENCE_TO_RESUME, PROMISED, endless, need, short_search, with_room};
 use super::*;
 
 const JOBS: u64 = 8;
@@ -166,8 +166,10 @@ fn so_does_one_whose_jobs_no_longer_fit_together() {
 #[test]
 fn jobs_that_must_start_again_apart_keep_the_turn_that_their_pass_has_waited_for() {
     let jobs = [0, 1].map(|job| phantom_format::jobs::parse_job(&rank(job)).unwrap());
-    let for_two = config().algorithms.footprint(&jobs.each_ref(), &census(), Default::default(), 16).total();
-    let mut working = with_room(2, for_two);
+    let for_two =
+        |census| config().algorithms.footprint(&jobs.each_ref(), &census, Default::default(), 16).total();
+    let room = for_two(census()) + need(short_search());
+    let mut working = with_room(2, room);
     working.submit("g", vec![endless(0, "greedy")], 1);
     working.submit("g", vec![endless(1, "analyst"), endless(2, "analyst")], 1);
     working.seconds_until(PROMISED, |working| working.rig.running() == [2, 3]).unwrap();
@@ -178,6 +180,7 @@ fn jobs_that_must_start_again_apart_keep_the_turn_that_their_pass_has_waited_for
     // The checkpoint is gone for good, and the two jobs no longer fit together.
     rig.disks.iter_mut().for_each(|disk| disk.retain(|&(object, _), _| object != checkpoint));
     rig.census.vertices += rig.census.vertices / 2;
+    assert!(for_two(rig.census) > room);
     working.hand_over();
     working.work(1);
     assert_eq!(working.rig.running(), [1]);

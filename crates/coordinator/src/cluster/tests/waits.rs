@@ -32,6 +32,10 @@ pub(super) fn endless(number: usize, user: &str) -> (Value, u64) {
     (ranks(number, user, 1_000_000_000), ENDLESS)
 }
 
+pub(super) fn short_search() -> Value {
+    json!({"user": "analyst", "algorithm": "bfs", "sources": [1], "max_depth": 3})
+}
+
 pub(super) fn need(mut line: Value) -> u64 {
     line["name"] = "any".into();
     let job = phantom_format::jobs::parse_job(&line).unwrap();
@@ -47,11 +51,9 @@ pub(super) fn with_room_for_one_large_job() -> Working {
     with_room(2, need(large(0, "a")))
 }
 
-/// See `journal/bugs/short-search-waits-for-memory.md`.
 #[test]
-#[should_panic = "the search has waited"]
 fn endless_jobs_leave_room_for_a_short_search_however_they_fill_the_memory() {
-    let search = json!({"user": "analyst", "algorithm": "bfs", "sources": [1], "max_depth": 3});
+    let search = short_search();
     let one = need(endless(0, "greedy").0);
     for halves in 2..6 {
         let mut working = with_room(2, need(search.clone()) + one * halves / 2);
