@@ -15,7 +15,13 @@ const WEEKDAYS: &str = "monday tuesday wednesday thursday friday saturday sunday
 
 /// Whether `text` starts as a date in any usual order does, such as `2022-09-03`, `3.9.2022`, `9/3/22` or `Sep 3, 2022`.
 pub fn looks_like_date(text: &[u8]) -> bool {
-    is_in_figures(text) || is_in_words(text)
+    (is_in_figures(text) || is_in_words(text)) && !goes_on_as_a_name(text)
+}
+
+/// Whether letters that are no time follow the first three words without a space, as in `jan12.1985@example.com`.
+fn goes_on_as_a_name(text: &[u8]) -> bool {
+    let is_name = |word: &[u8]| word[0].is_ascii_alphabetic() && !matches!(word, b"T" | b"Z");
+    !text.iter().any(|byte| b" :".contains(byte)) && words(text).skip(3).any(is_name)
 }
 
 /// Whether `text` looks like a date, and has numbers that could be a day and a month. Databases write `0000-00-00` for none.
@@ -85,7 +91,8 @@ fn is_in_figures(text: &[u8]) -> bool {
     let Some(rest) = rest[second..].strip_prefix(&[separator]) else { return false };
     let has_month = letters == 3 || matches!(second, 1..=2);
     match (first, digits(rest)) {
-        (4, 1..=2) | (1..=2, 4) => has_month,
+        (4, 1..=2) | (1, 4) => has_month,
+        (2, 4) => has_month && text[..2] <= b"31"[..],
         // Three short numbers are as likely to be a sort code if they have dashes, or a version if they have dots and no padding.
         (2, 2) if separator == b'.' && second == 2 => {
             text[..2] <= b"31"[..] && text[3..5] <= b"12"[..] && rest.get(2) != Some(&b'.')
