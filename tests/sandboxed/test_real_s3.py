@@ -104,6 +104,13 @@ def check_partitions_and_results(lake: Lake) -> None:
             )
             assert column in table.column_names, f"the earlier table is there after {command}"
 
+    # The server goes on listing the prefixes that it has had below a folder.
+    cluster.run("export", 2, "--to", "s3://lake/emptied")
+    for file in lake.s3.list_objects_v2(Bucket="lake", Prefix="emptied/")["Contents"]:
+        lake.s3.delete_object(Bucket="lake", Key=file["Key"])
+    joined = cluster.attempt("export", 2, "--to", "s3://lake/emptied", "--join")
+    assert joined.returncode == 0, f"an emptied folder is refused: {joined.stderr}"
+
     lake.put("out/_delta_log/0.json", b"{}")
     refused = cluster.attempt("export", 1, "--to", "s3://lake/out")
     assert "Delta table" in refused.stderr and "rank" in lake.table("out/a").column_names, (

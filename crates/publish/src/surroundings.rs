@@ -37,7 +37,6 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
     *budget -= entries.len();
     let refusal = |entry: &Entry| Ok(Some(Error::at(place.show(&entry.name), FOREIGN)));
     // A turn below is a table that is about to appear.
-    let is_turn = |entry: &Entry| entry.kind == Kind::Folder && turn::is_turn(&entry.name);
     if let Some(entry) = entries.iter().find(|entry| is_named_like_a_table(entry) || is_turn(entry)) {
         return refusal(entry);
     }
@@ -64,7 +63,7 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
             }
             below => below?,
         };
-        let entries = below.entries()?;
+        let entries = without_ended_turns(&below)?;
         if is_partition(folder) && !entries.is_empty() {
             return refusal(folder);
         }
@@ -73,6 +72,22 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
         }
     }
     Ok(None)
+}
+
+/// What `place` holds, apart from turns that are only listed. One may have ended just now, so a second listing must find its table.
+fn without_ended_turns(place: &Place) -> io::Result<Vec<Entry>> {
+    let mut entries = place.entries()?;
+    let turns = Vec::from_iter(entries.iter().filter(|entry| is_turn(entry)).map(|entry| entry.name.clone()));
+    if !turns.is_empty() && place.for_each(&turns, |name| turn::has_ended(place, name))?.iter().all(|&it| it)
+    {
+        entries = place.entries()?;
+        entries.retain(|entry| !turns.contains(&entry.name));
+    }
+    Ok(entries)
+}
+
+fn is_turn(entry: &Entry) -> bool {
+    entry.kind == Kind::Folder && turn::is_turn(&entry.name)
 }
 
 fn is_named_like_a_table(entry: &Entry) -> bool {
