@@ -23,6 +23,9 @@ use crate::files::replace_durably;
 
 const API_THREADS: usize = 4;
 
+/// What `never` is parsed as, so that it overrides a stored time.
+const NEVER: Duration = Duration::MAX;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The port for nodes
@@ -56,8 +59,8 @@ pub struct Policy {
     #[arg(long, value_name = "TIME", value_parser = parse_duration)]
     #[serde(default, skip_serializing_if = "Option::is_none")]
     wait_for_machines: Option<Duration>,
-    /// Remove jobs and their results this long after they end, such as 7d [default: never]
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    /// Remove jobs and their results this long after they end, such as 7d, or never [default: never]
+    #[arg(long, value_name = "TIME", value_parser = parse_time_or_never)]
     keep_results: Option<Duration>,
     /// A folder or s3:// prefix that users may load from; the operator may load anything
     #[arg(long = "load-root", value_name = "PATH", value_parser = parse_root)]
@@ -69,6 +72,10 @@ pub struct Policy {
     /// Delete what an old or restored catalogue has forgotten. Only the very term that the refusal or the restore names does that
     #[arg(long, value_name = "TERM", value_parser = parse_past_term)]
     abandon_term: Option<u64>,
+}
+
+fn parse_time_or_never(text: &str) -> Result<Duration, humantime::DurationError> {
+    if text == "never" { Ok(NEVER) } else { parse_duration(text) }
 }
 
 /// A term that is still to come would also give up what later restores forget, and could leave no terms to lead in.
@@ -88,7 +95,7 @@ impl Policy {
         Self {
             failure_timeout: self.failure_timeout.or(old.failure_timeout),
             wait_for_machines: self.wait_for_machines.or(old.wait_for_machines),
-            keep_results: self.keep_results.or(old.keep_results),
+            keep_results: self.keep_results.or(old.keep_results).filter(|&time| time != NEVER),
             load_roots: if self.load_roots.is_empty() { old.load_roots } else { self.load_roots },
             export_roots: if self.export_roots.is_empty() { old.export_roots } else { self.export_roots },
             abandon_term: self.abandon_term.or(old.abandon_term),
@@ -164,7 +171,7 @@ impl Args {
             limits: Limits::default(),
         };
         let api = api_runtime()?;
-        if let Some(keep) = self.policy.keep_results {
+        if let Some(keep) = self.policy.keep_results.filter(|&time| time != NEVER) {
             api.spawn(Coordinator::clone(&service).expire_results(keep));
         }
         let clients = {

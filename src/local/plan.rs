@@ -150,12 +150,18 @@ impl Plan {
             ensure!(!plan.etcd.is_empty(), "this cluster was made without --etcd; use another --dir");
             plan.etcd = shape.etcd;
         }
-        let coordinators = plan.coordinators.len().max(shape.coordinators.unwrap_or(1) as usize);
+        let present = plan.coordinators.len();
+        let coordinators = shape.coordinators.map_or(present, |asked| asked as usize);
+        ensure!(
+            coordinators >= present,
+            "this cluster keeps its {present} coordinators; leave --coordinators out"
+        );
         ensure!(coordinators == 1 || !plan.etcd.is_empty(), "standby coordinators need --etcd");
         plan.coordinators.resize_with(coordinators, Ports::default);
 
         let added = plan.nodes.len() as u32..shape.nodes.unwrap_or(0);
         plan.nodes.extend(added.map(|node| shape.machines.map_or(node, |machines| node % machines)));
+        shape.machines.map_or(Ok(()), |machines| plan.check_machines(machines, shape.nodes))?;
         plan.deal_racks(shape.racks)?;
         plan.threads = shape.threads.or(plan.threads);
         plan.memory = shape.memory.or(plan.memory);
@@ -164,6 +170,17 @@ impl Plan {
         plan.routing = shape.routing.or(stored);
         plan.policy = shape.policy.or(plan.policy);
         Ok(plan)
+    }
+
+    /// Fails unless the first so many `nodes` are on as many machines as were `asked` for. None moves, since copies are placed by machine.
+    fn check_machines(&self, asked: u32, nodes: Option<u32>) -> Result<()> {
+        let nodes = nodes.map_or(self.nodes.len(), |nodes| nodes as usize);
+        let machines = BTreeSet::from_iter(&self.nodes[..nodes]).len();
+        ensure!(
+            machines == nodes.min(asked as usize),
+            "nodes keep their machines, so these would be on {machines} and not {asked}; leave --machines out, or use another --dir"
+        );
+        Ok(())
     }
 
     /// Deals the machines that have no rack to the racks, in runs. A new number of racks deals all of them afresh.
@@ -238,5 +255,41 @@ impl Plan {
 
     pub fn threads_each(&self) -> usize {
         self.threads.map_or_else(|| (host::cores() / self.nodes.len()).max(1), |threads| threads as usize)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::{Args, Command, FromArgMatches};
+
+    use super::*;
+
+    /// The plan after an `up` with each of these sets of flags.
+    fn after(commands: &[&str]) -> Result<Plan> {
+        let plan = commands.iter().try_fold(None, |plan, flags| {
+            let command = Shape::augment_args(Command::new("up").no_binary_name(true));
+            let shape = Shape::from_arg_matches(&command.try_get_matches_from(flags.split_whitespace())?)?;
+            Plan::new(plan, shape).map(Some)
+        });
+        Ok(plan?.expect("there is a command"))
+    }
+
+    #[test]
+    fn a_number_that_cannot_be_applied_is_refused() {
+        let first = "--nodes 4 --machines 2 --coordinators 2 --etcd http://etcd";
+        for flags in ["--machines 1", "--machines 3", "--nodes 4 --machines 4", "--coordinators 1"] {
+            assert!(after(&[first, flags]).is_err_and(|error| error.to_string().contains("keep")), "{flags}");
+        }
+        assert_eq!(after(&[first, "--nodes 5", first]).unwrap().nodes, [0, 1, 0, 1, 4]);
+        assert_eq!(after(&[first, "--nodes 6 --machines 3"]).unwrap().nodes, [0, 1, 0, 1, 1, 2]);
+        assert_eq!(after(&["--nodes 2 --machines 3", "--machines 3"]).unwrap().nodes, [0, 1]);
+    }
+
+    #[test]
+    fn results_can_be_kept_for_ever_again() {
+        let flags =
+            |later| after(&["--nodes 2 --keep-results 1h", later]).unwrap().settings_of_coordinators();
+        assert_eq!(flags(""), ["--keep-results=1h"]);
+        assert_eq!(flags("--keep-results never"), [""; 0]);
     }
 }
