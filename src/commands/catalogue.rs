@@ -10,7 +10,7 @@ use serde_json::json;
 
 use crate::connect::Target;
 use crate::console::Console;
-use crate::daemon::catalogue::{EtcdFlags, open_embedded};
+use crate::daemon::catalogue::{EtcdFlags, open_embedded_as_owner};
 use crate::files::replace_durably;
 use crate::local::Cluster;
 
@@ -150,7 +150,9 @@ impl Restore {
     fn open_store(&self, local: Option<&Cluster>) -> Result<Catalogue> {
         match (local, &self.dir) {
             (Some(cluster), _) => cluster.open_catalogue(),
-            (None, Some(dir)) => check_is_for_a_coordinator(dir).and_then(|()| open_embedded(dir)),
+            (None, Some(dir)) => {
+                check_is_for_a_coordinator(dir).and_then(|()| open_embedded_as_owner(dir, dir))
+            }
             (None, None) => self.etcd.open(None),
         }
     }

@@ -1,5 +1,6 @@
 //! Opens the catalogue's store, for a coordinator or for a restore.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -51,4 +52,20 @@ pub fn refuse_passwords(urls: &[String]) -> Result<()> {
 /// The catalogue in the embedded store of the coordinator that has this folder.
 pub fn open_embedded(dir: &Path) -> Result<Catalogue> {
     Ok(Catalogue::new(Embedded::open(dir.join("catalogue"))?))
+}
+
+/// As [`open_embedded`], for a command that was given `dir` or a folder above it. Root could write into another user's
+/// folder, but that user's coordinator could not read the files.
+pub fn open_embedded_as_owner(dir: &Path, given: &Path) -> Result<Catalogue> {
+    let store = dir.join("catalogue");
+    let mut folders = store.ancestors().take_while(|folder| folder.starts_with(given));
+    if let Some((folder, owner)) = folders.find_map(|folder| Some((folder, folder.metadata().ok()?.uid()))) {
+        ensure!(
+            owner == 0 || !rustix::process::geteuid().is_root(),
+            "{} belongs to user {owner}, who could not read what root writes there; run this as that user, or give the \
+             folder to root if the coordinator runs as root",
+            folder.display()
+        );
+    }
+    open_embedded(dir)
 }

@@ -34,7 +34,7 @@ pub use self::plan::Shape;
 use self::start::accepts_connections;
 use crate::console::Console;
 use crate::credentials;
-use crate::daemon::catalogue::{EtcdFlags, open_embedded};
+use crate::daemon::catalogue::{EtcdFlags, open_embedded_as_owner};
 use crate::daemon::pid_file;
 
 /// How long a command waits for a cluster that is being started.
@@ -99,7 +99,7 @@ impl Cluster {
     pub fn open_catalogue(&self) -> Result<Catalogue> {
         ensure!(self.is_stopped(), "the cluster is running; stop it with `phantom down` first");
         if self.plan.etcd.is_empty() {
-            return open_embedded(&self.dir.join("coordinator-0"));
+            return open_embedded_as_owner(&self.dir.join("coordinator-0"), &self.dir);
         }
         let flags = EtcdFlags {
             etcd: self.plan.etcd.clone(),
