@@ -77,9 +77,6 @@ pub fn check_for_batch(folder: &str, publisher: Publisher, may_have_a_result: bo
 }
 
 /// Makes `draft`, which is the `publisher`'s whole table, the only one in `folder`. The draft is in its [`drafts_folder`].
-///
-/// Another build, or another run of the job, writes the same table in other bytes. A lake's table may have adopted the first
-/// ones, so they stay unless the user has said otherwise.
 pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), Error> {
     let place = Place::at(folder);
     change(&place, |_, contents| {
@@ -92,13 +89,12 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
         let source = name.clone().map_or_else(|| Source::Local(draft.into()), Source::Beside);
         // On a file system without locks its own draft seems to be left over.
         let litter = contents.drafts.iter().filter(|&other| Some(other) != name.as_ref()).cloned().collect();
-        let mut change = Change { litter, draft: name, ..Change::default() };
-        let is_there = contents.origins().any(|found| found == (RESULT_FILE, &publisher.table));
-        match is_there && !publisher.replace {
-            true => _ = change.kept.insert(RESULT_FILE.to_owned()),
-            false => change.new.push((source, RESULT_FILE.to_owned())),
-        }
-        Ok(Some(change))
+        Ok(Some(Change {
+            new: vec![(source, RESULT_FILE.to_owned())],
+            litter,
+            draft: name,
+            ..Change::default()
+        }))
     })
 }
 

@@ -1,7 +1,7 @@
 //! The one rule for what a command may do to the table that it finds in a folder.
 //!
-//! Nobody can see who has come to rely on a table's files, so they go only if the user has said so. A command for the very same
-//! table is admitted, and keeps them. A later batch's table never goes. Commands apply the rule before they write anything, and
+//! Nobody can see who has come to rely on a table's files, so they go only if the user has said so, or if the very same
+//! table takes their place. A later batch's table never goes. Commands apply the rule before they write anything, and
 //! again in their turn, which is when it counts.
 
 use serde::{Deserialize, Serialize};

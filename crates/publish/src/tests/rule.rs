@@ -291,23 +291,3 @@ fn a_download_that_is_too_large_to_copy_ends_with_its_turn() {
     output::publish(path, draft.path(), replacing(&earlier)).unwrap_err();
     assert_eq!(seen(path), (true, vec![2]));
 }
-
-#[test]
-fn a_repeated_download_changes_no_byte_unasked() {
-    for (replace, is_marked) in [(false, true), (false, false), (true, true)] {
-        on_both(|path| {
-            let download = Command { replace, ..Command::new(Shape::Downloaded, 1) };
-            // Another build, or another run of the job, has written the same table in other bytes.
-            let first = [vec![0; 8], file_of(download.label())].concat();
-            put(&format!("{path}/{}", output::RESULT_FILE), &first);
-            if is_marked {
-                put(&format!("{path}/{SUCCESS_FILE}"), b"");
-            }
-            download.run(path, true).unwrap();
-            let place = Place::at(path);
-            let [marker, file] = &place.entries().unwrap()[..] else { panic!("{:?}", files(path)) };
-            assert_eq!(marker.name, SUCCESS_FILE);
-            assert_eq!(place.read(file, 0..file.len).unwrap() == first, !replace, "in {path}");
-        });
-    }
-}
