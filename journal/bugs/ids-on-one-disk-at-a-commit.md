@@ -1,9 +1,17 @@
-# A simulated job ended while its ids were durable on one machine
+# A job was confirmed with one copy of its ids on a machine that was shown as down
 
-**State:** open. **Found by** the simulation.
+**State:** mended. **Found by** the simulation, with `--groups --replay 82` at 801df0c6.
 
-**How it showed.** At 801df0c6, `--groups --replay 82` ends a job while a part of its snapshot would survive a power cut on only one of two machines. The other had been killed 2.7 s before.
+**How it showed.** A node was cut off from the leader and then killed, so the leader did not see its session end. Another node's probe failed, and `status` showed it as `down`.
+2.7 s after the kill a job was `done`, while one shard of its snapshot's ids was only on that node and on one other machine.
 
-**Cause.** It is not known whether the product or the oracle is wrong.
+**Cause.** It was the product. A silent machine's copies are in doubt once work goes on without it, but only nodes of the ring are bypassed. One that had left the ring for a cut
+still counted, until the failure timeout ended its session.
 
-**Test.** None. That commit delayed all simulated work by 9 s, so that most faults met an empty cluster. With the delay undone the seed takes another course, which mends nothing.
+**Fix.** The copies of a node that is cut off are in doubt too. Repair was replacing them already, and a commit now waits for the ids.
+
+**Test.** `ids_do_not_count_on_a_machine_that_is_shown_as_down_because_others_cannot_reach_it` in `crates/coordinator/src/cluster/tests/durability.rs`. The seed passes with the founding wait that it had.
+
+**Cost.** After a cut, the first commit waits until the ids have been copied, as it does after the loss of a machine.
+
+**Attempt to break it.** Fresh seeds of every mode of the simulation. A machine that dies with no sign before a commit still counts: no leader can tell that from a death just after it.

@@ -115,10 +115,12 @@ impl Membership {
         !self.still_silent.is_empty()
     }
 
-    /// Whether a node's copies may well be gone, though that is not known yet.
+    /// Whether a node's copies may well be gone, though that is not known yet. One that the others cannot reach may be dead, and
+    /// is never bypassed, since it has left the ring.
     fn is_in_doubt(&self, node: NodeId) -> bool {
         self.bypassed.contains(&node)
             || self.still_silent.contains(&node)
+            || (self.roster.contains(node) && self.roster.is_cut_off(node))
             || self.holders.failing.binary_search(&node).is_ok()
     }
 

@@ -106,6 +106,21 @@ fn a_silent_machines_ids_do_not_count_again_when_another_fault_interrupts_the_wo
 }
 
 #[test]
+fn ids_do_not_count_on_a_machine_that_is_shown_as_down_because_others_cannot_reach_it() {
+    let mut rig = Rig::new(4, None);
+    let ids = rig.cluster.tables.snapshots.named("g").unwrap().id().ids();
+    rig.held_repairs = Some(Vec::new());
+    (0..3).for_each(|node| rig.tell(node, Report::Probed(address(3), false)));
+    assert_eq!(rig.cluster.status().nodes[3].state, api::ProcessState::Down);
+    rig.submit(vec![lone(0, "a")]);
+    rig.wait(1);
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Running);
+    rig.release_repairs();
+    assert!(rig.job(1).state == JobState::Done && rig.has_twice(ids, 0..3));
+}
+
+#[test]
 fn a_job_whose_ids_are_lost_while_its_commit_is_held_does_not_hang() {
     let mut rig = Rig::new(2, None);
     let ids = rig.cluster.tables.snapshots.named("g").unwrap().id().ids();
