@@ -50,7 +50,9 @@ impl Restless {
     }
 
     fn split(&mut self, view: View, id: JobId, piece: &Job) -> Option<Decision> {
+        // A job leaves the queue if the attempt at its snapshot's load is stopped.
         let is_queued = view.tables.jobs.is_open(id)
+            && view.tables.snapshots.get(view.tables.jobs[id].snapshot).is_some()
             && view.tables.jobs[id].unfinished_shares().contains(&piece.share)
             && !view.passes.shares_of(id).contains(&piece.share);
         let most = if is_queued { view.most_ways_to_split(id, piece).min(3) } else { 1 };
