@@ -15,6 +15,13 @@ The full disk of `sitting_out.rs` refused one write and took all later ones, so 
 
 **Cost.** While a whole rack has broken disks or links, commits try it first and then store again. A load copies to a quarantined rack at its end, and the jobs that had begun on it start again.
 A commit can still be in one rack during a rest. That is a few seconds, or about as long as some work has been set back by that rack without committing.
-Repair reports a fault at the end of its task, so on long links a rest may begin some seconds after the disk is sound. The first form of the simulation's scenario met that, and also gave repair only 6 s. It now waits for repair.
+
+**A rest that began late.** Repair reports a fault at the end of its task, so on long links a rest began up to 5 s after the disk was sound. In 9 seeds of 100, among them 7, a batch that was
+submitted 6 s after that was `done` in one rack. A node whose disk has refused one copy and then taken another now tries the failed ones again, and reports only what still fails.
+The scenario has its first timing back: it submits after 6 s, and each new result must be in both racks with its ids.
+
+**What stays open.** As first written, the scenario also demanded that all *earlier* results were in both racks by then. That fails with seed 3, and is kept as an expected failure,
+`all_earlier_results_are_in_both_racks_six_seconds_after_that`. A rest takes 2 s, and each copy two round trips, four at a time, on links with a latency of up to 60 ms.
+`under_replicated` counts those results meanwhile, and no time is promised for repair.
 
 **Attempt to break it.** None yet by anyone else.

@@ -168,7 +168,10 @@ impl Replicas {
                 blobs <= BLOBS_PER_PACK
             });
             let (together, rest) = wants.split_at(fitting.count().max(1));
-            let repaired = self.repair_together(epoch, together).await;
+            let (mut repaired, second_try) = self.repair_together(epoch, together).await;
+            if !second_try.is_empty() {
+                repaired = self.repair_together(epoch, &second_try).await.0;
+            }
             if is_unreachable(&repaired) {
                 return repaired;
             }
@@ -178,27 +181,41 @@ impl Replicas {
         outcome
     }
 
-    async fn repair_together(&self, epoch: u64, wants: &[Want]) -> Result<(), Failure> {
+    /// Also returns the shards that have failed, if this node's disk refused one and then took another. Its fault may have passed,
+    /// and to report that so late would keep new copies from a sound disk.
+    async fn repair_together(&self, epoch: u64, wants: &[Want]) -> (Result<(), Failure>, Vec<Want>) {
         let copy = |index: usize| async move {
             let mut written = Vec::new();
             let copied = self.copy(epoch, &wants[index], &mut written).await;
-            (copied, written)
+            (&wants[index], copied, written)
         };
         let mut copies = futures::stream::iter(0..wants.len()).map(copy).buffered(COPIES_AT_ONCE);
         let mut outcome = Ok(());
         let mut written = Vec::new();
-        while let Some((copied, pieces)) = copies.next().await {
+        let mut failed = Vec::new();
+        let mut has_recovered = false;
+        while let Some((want, copied, pieces)) = copies.next().await {
             written.extend(pieces);
             if is_unreachable(&copied) {
                 outcome = copied;
                 break;
+            }
+            match copied {
+                Ok(()) => has_recovered |= self.is_own_disks_fault(&outcome),
+                Err(_) => failed.push(want),
             }
             // One shard that is lost must not keep the others at a single copy.
             outcome = outcome.and(copied);
         }
         drop(copies);
         let synced = self.store.sync(epoch, written).await.map_err(|error| self.local_failure(error));
-        silence_first(synced, outcome)
+        let may_succeed = has_recovered && synced.is_ok() && !is_unreachable(&outcome);
+        let second_try = failed.into_iter().filter(|_| may_succeed).cloned().collect();
+        (silence_first(synced, outcome), second_try)
+    }
+
+    fn is_own_disks_fault(&self, outcome: &Result<(), Failure>) -> bool {
+        matches!(outcome, Err(Failure { node, error: Error::Full | Error::Disk(_) }) if *node == self.address)
     }
 
     /// Deletes this node's copy of each of these shards, once every one of its holders has read its own

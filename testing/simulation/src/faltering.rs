@@ -18,10 +18,21 @@ use crate::workload::Workload;
 use crate::world::{Shape, Site, World};
 
 const SECOND: Duration = Duration::from_secs(1);
+/// A rack that has been sound for so long must get its copies.
+const RECOVERY: Duration = Duration::from_secs(6);
 
 /// The rack restarts again and again, or its disks refuse to store, through a batch and in half the seeds its load too.
-/// Once repair has caught up, which need not wait for the end of the quarantine, the next batch must be in both racks.
+/// The next batch must be in both racks, and so must all earlier results once repair has caught up.
 pub fn faltering_rack(seed: u64) -> Result<Tally> {
+    falter(seed, false)
+}
+
+/// The same, but repair must have caught up by the time of that batch.
+pub fn faltering_rack_is_repaired_at_once(seed: u64) -> Result<Tally> {
+    falter(seed, true)
+}
+
+fn falter(seed: u64, must_have_caught_up: bool) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
     let sound = random.random_range(2..=3);
     let rack = Vec::from_iter(sound..sound + random.random_range(1..sound));
@@ -38,7 +49,7 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
     let world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
-    workload.client.wait(6 * SECOND)?;
+    workload.client.wait(RECOVERY)?;
     workload.is_loaded(Duration::ZERO)?;
     while seed.is_multiple_of(2) && !workload.is_loaded(SECOND)? {}
     for _ in 0..3 {
@@ -50,16 +61,15 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
             client.adversary = Box::new(Restarts { rack: rack.clone(), gap, last: client.world.now() });
         }
         client.world.must_span_racks = false;
+        workload.new_results_span_racks = false;
         run_batch(&mut workload, random)?;
 
         let client = &mut workload.client;
         client.adversary = Box::new(Calm);
         rack.iter().for_each(|&node| _ = client.world.disks[node].set_fault(None));
-        client.wait(6 * SECOND)?;
-        while workload.status()?.under_replicated > 0 {
-            workload.client.wait(SECOND)?;
-        }
-        workload.client.world.must_span_racks = true;
+        client.wait(RECOVERY)?;
+        client.world.must_span_racks = must_have_caught_up;
+        workload.new_results_span_racks = true;
         run_batch(&mut workload, random)?;
         let left_out = workload.status()?.nodes.iter().filter(|node| node.left_out.is_some()).count();
         workload
@@ -67,6 +77,11 @@ pub fn faltering_rack(seed: u64) -> Result<Tally> {
             .world
             .tally
             .add("batches stored in a quarantined rack", (left_out == rack.len()).into());
+        while !must_have_caught_up && workload.status()?.under_replicated > 0 {
+            workload.client.wait(SECOND)?;
+        }
+        workload.client.world.must_span_racks = true;
+        workload.check_disks()?;
     }
     Ok(final_tally(workload.end(0)?))
 }

@@ -53,7 +53,7 @@ pub use away::away_storm;
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;
-pub use faltering::faltering_rack;
+pub use faltering::{faltering_rack, faltering_rack_is_repaired_at_once};
 pub use forgetting::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
     new_leader_removes_on_full_disks, removals_outgrow_the_reserve, replaced_coordinator_answers,

@@ -54,6 +54,8 @@ pub struct Workload {
     pub loaded_at: Duration,
     /// When a job was first seen to run, if that was before the load had ended.
     pub started_early_at: Option<Duration>,
+    /// Whether results must be in two racks when they are first seen done, even if earlier ones need not be.
+    pub new_results_span_racks: bool,
     /// Every job that was accepted, and how it was last seen.
     jobs: BTreeMap<JobId, (Job, JobState)>,
     /// The jobs that a bad disk has failed, and those that failed because they use one of these.
@@ -96,6 +98,7 @@ impl Workload {
             loading: Some((request, size)),
             loaded_at: Duration::ZERO,
             started_early_at: None,
+            new_results_span_racks: false,
             jobs: BTreeMap::new(),
             disk_victims: BTreeSet::new(),
             absent: Vec::new(),
@@ -383,6 +386,12 @@ impl Workload {
                 tally.add("pieces resumed from a checkpoint", (job.pieces > 1 && resumed).into());
                 tally.add("answers checked of jobs that were moved", (job.moves > 0).into());
                 self.read(id)?;
+                if self.new_results_span_racks {
+                    let world = &mut self.client.world;
+                    let was_demanded = std::mem::replace(&mut world.must_span_racks, true);
+                    self.oracle.check_without(world, id, &[], None).context("it is new")?;
+                    world.must_span_racks = was_demanded;
+                }
                 let Client { world, adversary, .. } = &self.client;
                 self.absent.retain(|&(node, starts)| world.starts[node] == starts);
                 if !self.absent.is_empty() && !adversary.hides_every_copy() {

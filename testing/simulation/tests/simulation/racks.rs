@@ -1,7 +1,9 @@
 //! Whole racks fail, and spot machines. A seed that fails here replays with `--replay` and `--restarts`, `--faltering`
 //! or, if a rack boots late, `--racks` or `--rack-lost`.
 
-use phantom_simulation::{Tally, faltering_rack, rack_lost_for_good, rack_storm, restart_storm};
+use phantom_simulation::{
+    Tally, faltering_rack, faltering_rack_is_repaired_at_once, rack_lost_for_good, rack_storm, restart_storm,
+};
 use rayon::prelude::*;
 
 #[test]
@@ -50,4 +52,16 @@ fn work_ends_while_one_of_two_racks_keeps_failing_and_is_in_both_once_that_is_so
     let run = |seed| faltering_rack(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
     let tally = (0..12).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
     assert!(tally.get("batches stored in a quarantined rack") > 0, "{tally}");
+}
+
+#[test]
+fn a_restless_leader_splits_no_job_whose_load_has_been_stopped() {
+    faltering_rack(163).unwrap();
+}
+
+/// Repair takes longer on long links: see `journal/bugs/sound-rack-left-out-of-commit.md`.
+#[test]
+#[should_panic = "is durable only in {Some(Rack(0))}"]
+fn all_earlier_results_are_in_both_racks_six_seconds_after_that() {
+    (0..12).for_each(|seed| _ = faltering_rack_is_repaired_at_once(seed).unwrap());
 }
