@@ -6,7 +6,7 @@ from types import SimpleNamespace
 
 import pytest
 
-from .checker import durability, groups, service
+from .checker import durability, groups, history, service
 from .copies import CopyFinder
 from .record import Record, read
 from .test_promises import CHECKPOINTED, breaches, event, seen, status
@@ -224,9 +224,31 @@ def test_repair_may_take_long_but_not_stand_still_for_half_a_minute(tmp_path: Pa
     assert objects_to(9, 8, 8, 8)
 
 
-def test_a_copy_that_repair_has_made_need_not_be_named_before_its_task_ends(tmp_path: Path) -> None:
+@pytest.mark.parametrize("down", [["m1"], []])
+def test_repair_must_gain_ground_even_if_the_machine_is_back_with_an_empty_disk(
+    down: list[str], tmp_path: Path
+) -> None:
+    def objects_to(*counts: int, faults: tuple[dict, ...] = ()) -> bool:
+        looks = [look | {"down": down} for look in missing(*counts, times=(10, 20, 35, 45, 55, 65))]
+        loss = stock("m1", went=OBJECTS, is_destroyed=True) | {"start": 8, "end": 8}
+        return objects_to_one_holder([*on("m0", "m1"), loss, *looks, *faults], tmp_path, at=70)
+
+    assert not objects_to(2, 9, 8, 7, 7, 6)
+    assert objects_to(9, 9, 9, 9, 9, 9)
+    assert objects_to(9, 5, 8, 6, 8, 7)
+    assert not objects_to(9, 5, 4, 8, 7, 6, faults=(fault("kill_machine", "m2") | {"start": 40, "end": 42},))
+
+
+def test_a_copy_that_repair_has_made_must_be_named_within_half_a_minute(tmp_path: Path) -> None:
     fetched = stock("m2", came=OBJECTS) | {"start": 12, "end": 12}
-    assert not objects_to_one_holder([*REBUILDING, fetched], tmp_path)
+    events = [*on("m0", "m1"), *away("m1", end=99), *missing(9, 5), fetched]
+    assert not objects_to_one_holder(events, tmp_path, at=41)
+    assert objects_to_one_holder(events, tmp_path, at=43)
+
+
+def test_only_an_empty_file_passes_for_a_note_of_what_was_awaited() -> None:
+    files = {".awaited-a/1-2-waiting": history.EMPTY, ".awaited-a/result.parquet": "a"}
+    assert list(history.results_in({"files": files})) == [".awaited-a/result.parquet"]
 
 
 @pytest.mark.parametrize("case", NOT_REBUILDING)

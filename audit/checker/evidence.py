@@ -7,7 +7,7 @@ import math
 from bisect import bisect_right
 from collections import Counter, defaultdict
 from dataclasses import dataclass
-from itertools import combinations, pairwise, product
+from itertools import accumulate, combinations, pairwise, product
 
 from ..copies import shard_of
 from ..testbed.cluster import FAILURE_TIMEOUT
@@ -36,7 +36,7 @@ SPOIL_COPIES = {"rot", "mount_late"}
 SLACK_SECONDS = 1
 """How late the audit may see a pack, and the leader a return."""
 REPAIR_SECONDS = 30
-"""For how long the count of missing copies may stand still while a result has one holder."""
+"""For how long the count of missing copies may stand still, or a new copy go unnamed."""
 
 
 @dataclass
@@ -74,6 +74,9 @@ class Evidence:
         """Those of a machine's outages in which it was not merely away."""
         self._restarts = defaultdict(list)
         """By the name of a node, when it was away together with all the others."""
+        upsets = [fault for fault in history.all("fault") if fault["machines"]] + history.all("away")
+        self._upsets = [time for upset in upsets for time in _span(upset)]
+        """When anything began or ended that may set repair back."""
         self._note_absences([away for away in history.all("away") if away["role"] == "node"])
         for fault in history.faults:
             self._note_fault(fault)
@@ -99,13 +102,15 @@ class Evidence:
         def explains(lost: Copy, others: list[Copy]) -> bool:
             went = gone_since(lost)
             # A copy that repair has made is named only once the node's whole task has ended.
-            older = [copy for copy in others if copy.came < went - FAILURE_TIMEOUT and end < copy.went]
+            named_by = max(went - FAILURE_TIMEOUT, start - REPAIR_SECONDS)
+            older = [copy for copy in others if copy.came < named_by and end < copy.went]
             return (
                 self._rack(lost.machine) != self._rack(machine)
                 and whole_at <= went + SLACK_SECONDS
                 and went <= end - (0 if lost.is_destroyed and lost.went <= end else FAILURE_TIMEOUT)
                 and all(gone_since(copy) <= end for copy in older)
                 and self._was_being_replaced(lost.machine, went, start)
+                and self._repair_gained_ground(went, start)
             )
 
         def is_explained(copies: list[Copy]) -> bool:
@@ -196,9 +201,22 @@ class Evidence:
         if not counts:
             return True
         falls = [time for (_, before), (time, count) in pairwise(counts) if count < before]
-        steps = pairwise([counts[0][0], *falls, counts[-1][0]])
-        has_stood_still = any(later - time > REPAIR_SECONDS for time, later in steps)
-        return all(count for _, count in counts) and not has_stood_still
+        steps = [counts[0][0], *falls, counts[-1][0]]
+        return all(count for _, count in counts) and not _has_stood_still(steps)
+
+    def _repair_gained_ground(self, start: float, end: float) -> bool:
+        """Whether the count of missing copies kept reaching new lows since the last fault."""
+        calm = max([start, *(time for time in self._upsets if time < end)])
+        looks = [it for it in self._statuses if calm < it["start"] and it["end"] < end]
+        looks = [look for look in looks if look["under_replicated"]]
+        if not looks:
+            return True
+        # The count rises until the leader knows of the whole loss.
+        counts = [look["under_replicated"] for look in looks]
+        peak = counts.index(max(counts))
+        lows = pairwise(accumulate(counts[peak:], min))
+        gains = [look["end"] for look, (low, now) in zip(looks[peak + 1 :], lows, strict=True) if now < low]
+        return not _has_stood_still([looks[0]["end"], *gains, looks[-1]["end"]])
 
     def _rack(self, machine: str) -> int | str:
         """A machine that has no label is a rack of its own."""
@@ -282,6 +300,10 @@ class Evidence:
     def _first_status(self, time: float, is_wanted) -> float:
         later = self._statuses[bisect_right(self._status_starts, time) :]
         return next((status["end"] for status in later if is_wanted(status)), math.inf)
+
+
+def _has_stood_still(steps: list[float]) -> bool:
+    return any(later - time > REPAIR_SECONDS for time, later in pairwise(steps))
 
 
 def _span(event: dict, tail: float = 0) -> Interval:

@@ -41,11 +41,14 @@ def groups_at_once(history: History, night: dict) -> int:
         latest = submission["end"] + end
         return not any(began <= latest and earliest <= ended for began, ended in changes)
 
-    def count(moment: float) -> int:
+    def count(moment: float, only_steady: bool) -> int:
         running = [(number, start) for number, start, end in passes if start <= moment < end]
-        return len({number for number, start in running if is_steady(start, moment)})
+        return len({number for number, start in running if not only_steady or is_steady(start, moment)})
 
-    return max(count(start) for _, start, _ in passes)
+    groups = max(count(start, only_steady=True) for _, start, _ in passes)
+    in_all = max(count(start, only_steady=False) for _, start, _ in passes)
+    history.evidence.excused["nights with more groups as nodes changed"] += groups <= night["asked"] < in_all
+    return groups
 
 
 def _changes_of_nodes(history: History) -> list[tuple[float, float]]:

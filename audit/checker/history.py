@@ -1,5 +1,6 @@
 """The record, indexed for the checker."""
 
+import hashlib
 import math
 from collections import defaultdict
 from dataclasses import dataclass
@@ -12,6 +13,8 @@ from .evidence import Evidence
 ENDED = {"done", "failed", "cancelled"}
 MARKER = "_SUCCESS"
 """The file that says that a download is complete."""
+EMPTY = hashlib.sha256().hexdigest()
+"""The digest of an empty file."""
 CHANGES = {"add_machine", "drain_node"}
 """Not faults, though recorded among them: no machine is out, so they excuse nothing."""
 
@@ -104,10 +107,9 @@ class History:
 
 def results_in(call: dict) -> dict[str, str]:
     """The digest of each file that a download left, by its path, without the markers."""
-    # A `submit` that ends before its batch leaves the notes of what it awaited.
-    files = {
-        path: digest for path, digest in call.get("files", {}).items() if not path.startswith(".awaited-")
-    }
+    # A `submit` that ends before its batch leaves the notes of what it awaited, which are empty.
+    files = call.get("files", {}).items()
+    files = {path: digest for path, digest in files if not (path.startswith(".awaited-") and digest == EMPTY)}
     return {path: digest for path, digest in files.items() if Path(path).name != MARKER}
 
 
