@@ -202,6 +202,9 @@ impl Storm {
             world.cut_power(node);
             world.disks[node] =
                 if fault == Fault::OldDisk { old.after_power_loss(0) } else { MemoryDisk::default() };
+            if fault == Fault::OldDisk {
+                world.old_disk_at.insert(node, world.now());
+            }
         }
         Some(Undo::Start(nodes))
     }

@@ -12,7 +12,7 @@ const RESERVE_BYTES: u64 = 256 << 10;
 ///
 /// No tail grows long here, so one is given a number only by a restart that finds damage at its end, by a scrub that finds rot, or when a reserve takes its place. A base is named after
 /// the next such number. Values are set aside only if neither of their slots is sound.
-pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
+pub fn garbage(disk: &MemoryDisk, starts: usize, may_have_rotted: bool) -> io::Result<Vec<String>> {
     let names = disk.list()?;
     let is_there = |number: &usize| names.contains(&format!("tail.{number}"));
     let was_reserve = |name: &&String| {
@@ -24,7 +24,8 @@ pub fn garbage(disk: &MemoryDisk, starts: usize) -> io::Result<Vec<String>> {
         name.strip_prefix("tail.").is_some_and(|number| number.parse::<u64>().is_ok())
             && contents(disk, name).is_ok_and(|bytes| !are_sound_notes(&bytes))
     };
-    let set_aside = names.iter().filter(|name| was_reserve(name) || is_rotten(name)).count();
+    let set_aside =
+        names.iter().filter(|name| was_reserve(name) || (may_have_rotted && is_rotten(name))).count();
     let tails = (0..starts.saturating_sub(1) + set_aside).take_while(is_there).count();
     let mut own = Vec::from(["values", "tail", "tail.base", RESERVE].map(String::from));
     own.extend((0..tails).map(|number| format!("tail.{number}")));

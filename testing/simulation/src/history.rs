@@ -77,7 +77,7 @@ pub fn wrong_clocks(seed: u64) -> Result<()> {
     }
 }
 
-fn submission(key: &str) -> Result<Submission> {
+pub(crate) fn submission(key: &str) -> Result<Submission> {
     let jobs = [json!({"name": key, "algorithm": "cc"})];
     Ok(serde_json::from_value(json!({"key": key, "graph": "graph", "jobs": jobs}))?)
 }

@@ -68,7 +68,7 @@ fn remove(client: &mut Client, name: &str) -> Result<()> {
 }
 
 /// Submits and removes jobs while all but one of the nodes may be killed or have disks that hang, all may lack room, and leaders die. Each
-/// request must be answered, though a batch may be refused for as long as no node is well. If one was, the store may then go back as every
+/// request must be answered, though a batch may be refused while no node has a base and room, or room for a base. If one was well, the store may then go back as every
 /// process loses power, and nothing may be undone. A catalogue that `is_large` is more than a leader remembers, so a new keeper needs a base.
 pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
     let nodes = 3 + seed as usize % 3;
@@ -82,12 +82,15 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
     let mut expected = names_of_jobs(&mut client)?;
     // Such a node is not offered another base for minutes.
     let mut may_lack_base = vec![false; nodes];
+    // A keeper that carries on has its reserve. Only a new one needs more room than that.
+    let mut may_need_a_base = is_large;
     let mut longest_wait = LONGEST_WAIT;
     for round in 0..5 {
         let world = &mut client.world;
         let kinds = [Trouble::NearlyFull, Trouble::Full, Trouble::Hung, Trouble::Killed];
         let common = *kinds.choose(&mut world.random).expect("there are some");
         let mut is_one_well = false;
+        let mut has_room_for_a_base = false;
         let mut able_to_join = 0;
         for (node, may_lack_base) in may_lack_base.iter_mut().enumerate() {
             let choices = [None, Some(common), Some(common), kinds.choose(&mut world.random).copied()];
@@ -102,9 +105,11 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
             able_to_join += usize::from(!matches!(trouble, Some(Trouble::Killed | Trouble::Hung)));
             trouble.inspect(|&trouble| afflict(world, node, trouble));
             *may_lack_base |= is_large && matches!(trouble, Some(Trouble::NearlyFull | Trouble::Full));
+            has_room_for_a_base |= trouble.is_none();
             is_one_well |= trouble.is_none() && !*may_lack_base;
         }
         let loses_leader = world.random.random() && able_to_join >= 2;
+        may_need_a_base |= loses_leader || able_to_join < nodes;
         // A living leader needs half of the machines, or three of four, and a new one most. Otherwise it takes the operator's word to go on.
         world.operator.set_on_duty(2 * able_to_join < nodes + usize::from(loses_leader || nodes == 4));
         if loses_leader {
@@ -120,9 +125,10 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
         } else {
             let name = format!("batch-{round}");
             expected.push(name.clone());
-            if is_one_well {
+            if has_room_for_a_base {
                 submit_failing(&mut client, &name)?;
             } else if !client.submit_unless_full(&failing_batch(&name)?)? {
+                ensure!(may_need_a_base, "round {round} was refused, though a reserve had room");
                 refused = Some(name);
             }
         }
@@ -144,13 +150,14 @@ pub fn keepers_on_bad_disks(seed: u64, is_large: bool) -> Result<()> {
             let names = names_of_jobs(&mut client).with_context(|| format!("round {round}"))?;
             ensure!(names == expected, "round {round} left {names:?} of {expected:?}");
             may_lack_base.fill(false);
+            may_need_a_base = is_large;
         }
         heal_disks(&client.world);
         client.world.hosts().for_each(|host| client.world.start(host));
         client.wait(FAILURE_TIMEOUT)?;
         let start = client.world.now();
         refused.iter().try_for_each(|name| submit_failing(&mut client, name))?;
-        ensure!(client.world.now() - start < LONGEST_WAIT, "round {round} was refused on sound disks");
+        ensure!(client.world.now() - start < FAILURE_TIMEOUT, "round {round} was refused on sound disks");
     }
     Ok(())
 }

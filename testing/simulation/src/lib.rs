@@ -93,5 +93,5 @@ pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
 pub use voters::{
     half_is_lost, keepers_boot_last, leader_changes_while_a_write_waits, minority_boots_first,
-    most_are_lost_during_a_write,
+    most_are_lost_during_a_write, two_of_four_are_lost,
 };

@@ -10,7 +10,9 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 
 use crate::client::Client;
-use crate::history::{begin_to_submit, check_that_it_waits, names_of_jobs, submit, with_a_result};
+use crate::history::{
+    begin_to_submit, check_that_it_waits, go_back, names_of_jobs, submission, submit, with_a_result,
+};
 use crate::world::{FAILURE_TIMEOUT, Site};
 
 /// Two machines of four go on without the `lost` ones only if those are a rack, so they are labelled as one.
@@ -97,6 +99,36 @@ pub fn half_is_lost(seed: u64, with_leader: bool) -> Result<[Duration; 2]> {
     let listed_after = client.world.now() - start;
     submit(&mut client, "later")?;
     Ok([listed_after, client.world.now() - start])
+}
+
+/// Has two of four machines lose power that are no rack, perhaps with the leader. A batch must wait until a third is back, and a leader
+/// that lives on must show the first job meanwhile. The store then forgets the batch. Returns the jobs that are there in the end.
+pub fn two_of_four_are_lost(seed: u64, with_leader: bool) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 4, |_| {})?;
+    client.wait(FAILURE_TIMEOUT)?;
+    let world = &mut client.world;
+    let old = world.backend.lock().memory.copy();
+    let mut lost = Vec::from_iter(0..4);
+    lost.shuffle(&mut world.random);
+    lost[..2]
+        .iter()
+        .copied()
+        .chain(with_leader.then_some(client.preferred))
+        .for_each(|host| world.cut_power(host));
+    for _ in 0..5 {
+        client.wait(2 * FAILURE_TIMEOUT)?;
+        let (is_shown, is_taken) = client.call(|service| async move {
+            service.status().await?;
+            let batch = service.submit(submission("later").expect("it is well formed")).await;
+            Ok((service.job(JobId(1)).await.is_ok(), batch.is_ok()))
+        })??;
+        ensure!(!is_taken, "half of the machines have gone on");
+        ensure!(is_shown || with_leader, "the first job is hidden");
+    }
+    client.world.start(lost[0]);
+    submit(&mut client, "later")?;
+    go_back(&mut client.world, old);
+    names_of_jobs(&mut client)
 }
 
 /// Has three machines of five lose power as a batch is submitted, and perhaps as the first job is removed. Returns whether a client is

@@ -65,8 +65,8 @@ pub struct Workload {
     checkpoints: Option<BTreeMap<JobId, (u64, usize)>>,
     /// The nodes whose loss the present batch's results must allow for, and how often each had been started when it was submitted.
     absent: Vec<(usize, usize)>,
-    /// The nodes that the operator has drained.
-    drained: Vec<usize>,
+    /// The nodes whose drain was accepted, and when it was asked for.
+    drained: Vec<(usize, Duration)>,
     requests: u64,
 }
 
@@ -282,13 +282,14 @@ impl Workload {
 
     /// Asks for a node to be drained. The cluster may refuse, while too few others are up.
     pub fn drain(&mut self, node: usize) -> Result<()> {
-        self.drained.push(node);
-        let node = node.to_string();
+        let asked_at = self.client.world.now();
+        let name = node.to_string();
         let drain = |service: Coordinator| {
-            let node = node.clone();
-            async move { service.drain(&node).await }
+            let name = name.clone();
+            async move { service.drain(&name).await }
         };
         let accepted = self.client.call(drain)?.is_ok();
+        self.drained.extend(accepted.then_some((node, asked_at)));
         self.client.world.tally.add("nodes drained", accepted.into());
         Ok(())
     }
@@ -464,10 +465,10 @@ impl Workload {
     /// An old disk may bring back the folder with which a node was drained, after it has joined again with another. It then
     /// exits, and asks its operator to empty that folder.
     fn empty_drained_folders(&mut self, status: &api::Status) {
-        let Client { world, adversary, .. } = &mut self.client;
-        self.drained.retain(|&node| {
+        let world = &mut self.client.world;
+        self.drained.retain(|&(node, asked_at)| {
             let has_exited = world.processes[node].is_none()
-                && adversary.damaged_machine() == Some(world.machine_of(node))
+                && world.old_disk_at.get(&node).is_some_and(|&at| at >= asked_at)
                 && status
                     .nodes
                     .iter()
@@ -487,9 +488,11 @@ impl Workload {
         }
         self.remove_graph(self.graph.clone())?;
         loop {
-            let world = &mut self.client.world;
+            let Client { world, adversary, .. } = &mut self.client;
             world.hosts().for_each(|host| world.start(host));
-            let files = world.disks.iter().zip(&world.starts).map(|(disk, &starts)| garbage(disk, starts));
+            let files = world.disks.iter().enumerate().map(|(node, disk)| {
+                garbage(disk, world.starts[node], adversary.damaged_machine() == Some(world.machine_of(node)))
+            });
             let files = files.collect::<Result<Vec<_>, _>>()?;
             if files.iter().all(Vec::is_empty) {
                 return Ok(());

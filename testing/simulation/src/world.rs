@@ -2,7 +2,7 @@
 //!
 //! Each step delivers the packets that are due, and then lets every process run for the same short time.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -75,6 +75,8 @@ pub struct World {
     pub starts: Vec<usize>,
     /// The names that nodes give up when they next start, because they have been drained under those.
     pub spent_names: BTreeSet<String>,
+    /// When each node last got an old disk back.
+    pub old_disk_at: BTreeMap<HostId, Duration>,
     pub random: SmallRng,
     pub tally: Tally,
     /// How far ahead of the world's time the clock is of a coordinator that starts now.
@@ -125,6 +127,7 @@ impl World {
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             starts: vec![0; shape.nodes + shape.coordinators],
             spent_names: BTreeSet::new(),
+            old_disk_at: BTreeMap::new(),
             random,
             tally: Tally::default(),
             clock_error: Duration::ZERO,

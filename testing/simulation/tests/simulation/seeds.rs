@@ -17,7 +17,7 @@ use phantom_simulation::{
     store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
     store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
     store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
-    tails_are_slow_to_fetch, wrong_clocks,
+    tails_are_slow_to_fetch, two_of_four_are_lost, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -243,6 +243,15 @@ fn the_loss_of_half_of_the_machines_stops_no_leader_and_delays_only_the_reads_of
         let times = half_is_lost(seed, with_leader).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
         let limits = if with_leader { [40, 40] } else { [1, 25] }.map(Duration::from_secs);
         assert!(times[0] < limits[0] && times[1] < limits[1], "seed {seed}: {times:?}");
+    });
+}
+
+#[test]
+fn two_machines_of_four_that_are_no_rack_take_no_batch_until_a_third_is_back() {
+    (0..24).into_par_iter().for_each(|seed| {
+        let names = two_of_four_are_lost(seed, seed % 2 == 1)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+        assert_eq!(names, ["job", "later"], "seed {seed}");
     });
 }
 

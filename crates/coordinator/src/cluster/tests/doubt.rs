@@ -128,6 +128,24 @@ fn the_last_machine_of_many_exports_its_results_and_takes_writes_under_a_new_lea
 }
 
 #[test]
+fn if_the_others_went_together_it_does_so_only_on_the_operators_word() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.finish();
+    rig.disks[0] = rig.disks.iter().flat_map(Disk::clone).collect();
+    (1..4).for_each(|node| rig.kill(node));
+    rig.wait(10);
+    rig.change_leader();
+    rig.rejoin(0..1);
+    rig.wait(100);
+    assert!(rig.cluster.status().waiting.is_some() && rig.cluster.check(Access::Write).is_err());
+    rig.act(Cluster::accept_loss).unwrap();
+    rig.wait(10);
+    assert_eq!(rig.begin_export_of(1), Ok(true));
+    assert!(rig.cluster.check(Access::Write).is_ok());
+}
+
+#[test]
 fn one_machine_that_missed_the_same_writes_and_a_new_one_do_not_end_the_wait() {
     let mut rig = on_old_catalogue();
     rig.rejoin(0..1);

@@ -164,6 +164,17 @@ fn a_cluster_with_data_stops_for_two_machines_of_an_older_one_and_for_no_others(
 }
 
 #[test]
+fn nor_does_it_stop_for_a_younger_one_that_outnumbers_it() {
+    let mut rig = begun_anew(2);
+    rig.load("first");
+    for _ in 0..5 {
+        (2..5).for_each(|node| rig.call_from_cluster_of(node, 2 * IN_2027));
+        rig.wait(2);
+        assert!(rig.cluster.check(Access::Write).is_ok() && !rig.cluster.history().is_adopted());
+    }
+}
+
+#[test]
 fn no_saved_catalogue_has_the_name_of_one_with_other_writes() {
     let mut rig = Rig::new(2, None);
     let mut names = BTreeSet::from([crate::name_of_state(&rig.catalogue).unwrap()]);

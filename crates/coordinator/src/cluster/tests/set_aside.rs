@@ -52,6 +52,19 @@ fn whichever_record_is_unreadable_it_is_reported_and_no_result_is_lost() {
 }
 
 #[test]
+fn an_old_root_that_is_put_back_is_noticed_and_costs_no_copy() {
+    let mut rig = with_every_kind_of_record();
+    let name = rig.catalogue.keys().find(|name| name.starts_with("cluster/")).unwrap().clone();
+    let sound = rig.catalogue.insert(name.clone(), "{\"id\":".into()).unwrap();
+    rig.restart();
+    let copies = rig.copies_on(0..2);
+    rig.catalogue.insert(name, sound);
+    rig.restart();
+    assert!(rig.cluster.check_history().unwrap_err().message.contains("gone back"));
+    assert_eq!(rig.copies_on(0..2), copies);
+}
+
+#[test]
 fn the_rest_is_served_and_removing_it_spares_what_the_unreadable_job_shares() {
     let mut rig = with_every_kind_of_record();
     let sound = rig.catalogue.insert("job/1".into(), "?".into()).unwrap();

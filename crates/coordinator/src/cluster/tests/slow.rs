@@ -267,6 +267,9 @@ fn nodes_that_are_late_with_a_stamp_do_not_each_have_it_sent_to_all_again() {
         rig.cluster.review_history();
         let orders = rig.cluster.reconcile().after_commit;
         sent_again += orders.iter().filter(|(_, order)| matches!(order, Order::Stamp(..))).count();
+        let history = rig.cluster.history();
+        assert!(history.acknowledged() < Some(stamp) || node >= 30, "after node {node}");
+        assert_eq!(history.voters().len(), 60, "after node {node}");
     }
     // One step would drop those that are late, and the next takes all back.
     assert_eq!(sent_again, 2 * 60);
