@@ -400,6 +400,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A table of thousands of columns passed `--memory` before its load was refused](bugs/wide-tables-pass-memory-limit.md)
 - [A snapshot that was only held back was given up for good](bugs/withheld-snapshot-called-lost.md)
 - [A sound rack got no copy while it was quarantined](bugs/sound-rack-left-out-of-commit.md)
+- [A restless leader split a job whose load had been stopped](bugs/restless-leader-splits-unqueued-job.md)
 - [A quarantine outlasted a job's wait for nodes](bugs/quarantine-fails-job.md)
 - [An export was refused because its client had been away](bugs/absent-client-loses-export.md)
 - [A write-back could replace acknowledged writes that it took for its own past](bugs/write-back-reuses-its-mark.md)

@@ -241,3 +241,41 @@ The same check was made up to 5114ee47, by reading each change. Nothing was run.
 | `test_real_s3.py`; the reference's `char(n)`; the other rigs; the two Python tests that lost their marks | They keep every assertion |
 
 The simulation has since gone back to founding a cluster without a wait, so its faults are timed as before.
+
+## Since f427a203: the looser tests are mended
+
+Each row above that says "looser" and not "done" was taken up. No seed or number of seeds was changed. A stricter test found one bug.
+
+### Strict again
+
+| test | now |
+|---|---|
+| the simulation's `faltering_rack` | It submits 6 s after the rack is sound, as it first did, and each new result must be in both racks with its ids. **That found a fault:** 9 seeds of 100 failed, among them 7, and [it is mended](bugs/sound-rack-left-out-of-commit.md). The earlier results must follow when repair ends. The scenario as first written, which demands those within the 6 s too, is an expected failure |
+| the audit's `was_being_rebuilt_from`: repair | Besides the old check, every `status` since the last fault is judged, whoever is down. The count must reach a new low every 30 s |
+| the same: who is named | A copy that repair has made must be named within 30 s |
+| the audit's `results_in` | It passes over only empty files under `.awaited-` |
+| the simulation's `keepers_on_bad_disks`: refusals | A batch must be taken if any node has a sound disk. On full disks it must be taken too, unless a keeper may be new since the last power cut, or the catalogue is large. A refusal must end within 8 s of the healing, where it had 120 |
+| the same, with two machines of four; `minority_boots_first`; `half_is_lost`; `cluster_goes_on_without_a_restore` | `two_of_four_are_lost` has no labels and no operator. The batch waits, a living leader shows the first job, a third machine ends the wait, and the batch survives the store's going back |
+| the simulation's `Workload::end` | It empties a folder only if its node's drain was accepted, and an old disk was put back since |
+| the simulation's `garbage`: rot | A rotten tail excuses a file only on the machine that the faults have damaged |
+| `doubt`: `the_last_machine_of_many…` | A second test loses the three together. Writes wait until the operator accepts the loss, and then the export begins |
+| `doubt`: `a_stray_node_stops_no…` | In `lost_catalogue.rs`, three machines of a younger cluster do not stop two that have data |
+| `set_aside`: `whichever_record…` | A second test puts the old root back. The leader finds that the catalogue has gone back, and every copy stays |
+| `slow`: `nodes_that_are_late_with_a_stamp…` | After each answer it counts the voters, and checks that under half have not acknowledged the stamp. The 120 stamps are the two steps of the change of voters |
+
+### Still looser, and why
+
+| test | why |
+|---|---|
+| the audit's `done_means_on_two_machines`: 1 s for `ended_at` | A machine may give its word and die before the commit, which also waits for the other nodes and for the catalogue. The leader cannot know of that death, so a sound cluster can end a job after the loss, and the slack cannot be 0. The audit does not see the word, only the disk. A commit that does not wait for a copy is the planted `early-acknowledgement`, which the search for copies looks for without this slack |
+| the same: a copy from the 3 s before the loss need not be named for 30 s | A copy is named when its node's whole task ends, and a task that meets the lost machine first waits for it |
+| the same: one holder for more than 30 s, while the count falls | No time is promised for repair, and on a shared host the old limit measures the host |
+| the audit's `no_more_groups_than_were_asked_for` | A pass rightly ends in its old group beside the new ones, and a restart may be too brief for any `status`. Passes that begin between the same two absences are held to the number, and the verdict now counts the nights that were excused. In a crash loop no two begin so, and the timeline does not say on which ring a pass began |
+| the audit's `replace_snapshot` | The record has a request only once it has ended, and cannot show that a write is pending. That a write hides only its own records is held in the simulation, by `most_are_lost_during_a_write` |
+| `slow`: `a_long_load_and_a_long_pass…` | The 62 s were the bug: they kept work from ending |
+| the simulation's `garbage`: reserves | A tail of 256 KiB still passes for a used reserve. Many scenarios fill disks, and none records it |
+
+### Not taken up
+
+These stay as their rows describe them: `tail_rots`, which lists its job and does not read it; the reference's type for a column that is all NULL; the refusals of Iceberg folders;
+the bytes on each disk after a loss and a rolling restart; a standby over a slow link to etcd; the job that waits while new hosts join; and the three sandboxed tests that can pass without showing their fix.
