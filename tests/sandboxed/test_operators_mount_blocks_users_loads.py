@@ -17,7 +17,7 @@ def test_her_load_from_a_sound_root_does_not_wait_for_it() -> None:
     cluster = Cluster(2, "--load-root", str(root))
     eve = cluster.user("eve")
     cluster.run("load", "pay", "--edges", shared / "pay.csv", "--edge-columns", "wage")
-    cluster.run("grant", "pay", "--user", "eve", "--except", "wage")
+    cluster.run("grant", "*", "--user", "eve", "--except", "wage")
 
     server = os.open("/dev/fuse", os.O_RDWR)
     options = f"fd={server},rootmode=40000,user_id=0,group_id=0"
