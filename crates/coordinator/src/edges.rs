@@ -28,7 +28,11 @@ pub fn locate(
     if let Some(kind) = view.presence_of(id).refusal() {
         return Err(kind.because(view.describe_loss(id)));
     }
-    Ok((snapshot.shape.clone(), results::routes(view, &[id.body(), id.rows(), id.ids()]), rights))
+    Ok((
+        snapshot.shape.clone(),
+        results::routes_on_either_side(view, &[id.body(), id.rows(), id.ids()]),
+        rights,
+    ))
 }
 
 /// What the nodes are to be asked, or why they cannot be. It takes time in proportion to the request.

@@ -455,7 +455,8 @@ impl Service for Coordinator {
         let locate = |view: View, _: &_| {
             let result = results::stored(view, id, &columns, &request.with, request.user.as_deref())?;
             let snapshot = result.snapshot.id;
-            let routes = results::routes(view, &[result.output, snapshot.ids(), snapshot.body()]);
+            let routes =
+                results::routes_on_either_side(view, &[result.output, snapshot.ids(), snapshot.body()]);
             Ok((result, routes))
         };
         let (result, routes) = self.leadership()?.query_within(locate, |_| Scope::Ending(id)).await?;

@@ -1,7 +1,7 @@
 //! Which side of a cut works.
 //!
 //! What is stored during a cut is on one side only. If that side then comes to sit out, repair can bring nothing across, and
-//! the jobs that need it would wait for the link. So the sides change places, if fewer jobs are stranded that way.
+//! the jobs and exports that need it would wait for the link. So the sides change places, if fewer are stranded that way.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -20,7 +20,7 @@ impl Cluster {
         if cut_off.is_empty() {
             return;
         }
-        let needs = self.holders_for_open_jobs();
+        let needs = self.holders_for_open_work();
         let count_stranded = |out: &BTreeSet<NodeId>| -> usize {
             let stranded =
                 needs.iter().filter(|(shards, _)| shards.iter().any(|holders| holders.is_subset(out)));
@@ -31,24 +31,30 @@ impl Cluster {
             needs.iter().flat_map(|(shards, _)| shards).filter(is_out_of_reach).flatten().copied().collect();
         let instead = members.cover_of_cuts(&favoured).into_keys().collect();
         if count_stranded(&instead) < count_stranded(&cut_off) {
-            info!("the other side of a cut sits out, since jobs need what only this one has");
+            info!("the other side of a cut sits out, since work needs what only this one has");
             self.members.favour(favoured);
         }
     }
 
-    /// For each set of open jobs that read the same objects, the holders of each shard of those, and the number of jobs.
-    fn holders_for_open_jobs(&self) -> Vec<(BTreeSet<BTreeSet<NodeId>>, usize)> {
+    /// For each export, and each set of open jobs that read the same objects, the holders of each shard that it reads. Each
+    /// comes with the number of jobs, and an export counts as one.
+    fn holders_for_open_work(&self) -> Vec<(BTreeSet<BTreeSet<NodeId>>, usize)> {
         let jobs = &self.tables.jobs;
         let mut inputs = BTreeMap::<_, usize>::new();
         for job in jobs.open().filter(|job| !job.awaits_load) {
             let used = job.uses.iter().filter_map(|used| jobs.job(used.job).ok()).flat_map(results::objects);
             *inputs.entry((job.snapshot, BTreeSet::from_iter(used))).or_default() += 1;
         }
-        let with_holders = |((snapshot, used), count)| {
-            let objects = self.replication.objects_of(snapshot).chain(used);
-            let shards = objects.filter_map(|object| self.replication.holders(object)).flatten();
+        let of_jobs = inputs.into_iter().map(|((snapshot, used), count)| {
+            (Vec::from_iter(self.replication.objects_of(snapshot).chain(used)), count)
+        });
+        let staging = self.exports.iter().filter(|(_, export)| !export.unstaged.is_empty());
+        let of_exports =
+            staging.map(|(_, export)| (self.replication.one_of_each_arrangement(export.objects()), 1));
+        let with_holders = |(objects, count): (Vec<_>, usize)| {
+            let shards = objects.into_iter().filter_map(|object| self.replication.holders(object)).flatten();
             (shards.map(BTreeSet::from_iter).collect(), count)
         };
-        inputs.into_iter().map(with_holders).collect()
+        of_jobs.chain(of_exports).map(with_holders).collect()
     }
 }

@@ -145,6 +145,13 @@ impl Roster {
         nodes.iter().filter_map(|node| self.nodes.get(node)?.address().cloned()).collect()
     }
 
+    /// The addresses of those of `nodes` that sit out for a cut, and whose disks answer.
+    pub fn cut_off_addresses(&self, nodes: &[NodeId]) -> Vec<Address> {
+        let answering = nodes.iter().filter_map(|node| self.nodes.get(node)).filter(|node| !node.is_hung());
+        let sessions = answering.filter_map(|node| node.session.as_ref());
+        sessions.filter(|it| it.cut_from.is_some()).map(|it| it.address.clone()).collect()
+    }
+
     /// On how many machines these nodes are. Spot machines do not count, because nothing may depend on them.
     pub fn count_machines<'a>(&self, nodes: impl IntoIterator<Item = &'a NodeId>) -> usize {
         self.ordinary(nodes).map(|process| &process.machine).collect::<BTreeSet<_>>().len()

@@ -10,9 +10,11 @@ use phantom_format::columns::decimal;
 use phantom_format::graph::Piece;
 use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
 use phantom_storage::{BlobId, Object};
+use phantom_transport::Address;
 
 use crate::export_plan::{EndedJob, Subject};
 use crate::ids::NodeId;
+use crate::membership::Roster;
 use crate::origin::are_proved_alike;
 use crate::placement::ByShard;
 use crate::replication::Survey;
@@ -241,6 +243,25 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
 /// For each shard, the nodes to ask for it. Those that hold the first object come first, and of them those that take
 /// work. Each of a shard's holders is first equally often.
 pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
+    routes_by(view, objects, |nodes| view.members.roster().addresses(nodes))
+}
+
+/// The same for a client's question, which nodes can answer while they sit out for a cut. Those that answer it call each other,
+/// so all are of one side. That is the side that works, unless only the other has all of an object. Earlier objects weigh more.
+pub fn routes_on_either_side(view: View, objects: &[Object]) -> Vec<Route> {
+    let roster = view.members.roster();
+    let holders = Vec::from_iter(objects.iter().filter_map(|&object| view.replication.holders(object)));
+    let whole_objects = |side: fn(&Roster, &[NodeId]) -> Vec<Address>| {
+        let is_whole = |holders: &ByShard| holders.iter().all(|nodes| !side(roster, nodes).is_empty());
+        Vec::from_iter(holders.iter().map(is_whole))
+    };
+    if whole_objects(Roster::cut_off_addresses) > whole_objects(Roster::addresses) {
+        return routes_by(view, objects, |nodes| roster.cut_off_addresses(nodes));
+    }
+    routes(view, objects)
+}
+
+fn routes_by(view: View, objects: &[Object], addresses: impl Fn(&[NodeId]) -> Vec<Address>) -> Vec<Route> {
     let holders: Vec<_> = objects.iter().filter_map(|&object| view.replication.holders(object)).collect();
     let route = |shard: usize| {
         let mut sources = Vec::new();
@@ -253,11 +274,7 @@ pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
             sources.extend(holders);
         }
         sources.sort_by_key(|&node| !view.members.ring().contains(node));
-        Route {
-            shard: shard as u32,
-            sources: view.members.roster().addresses(&sources),
-            replicas: Vec::new(),
-        }
+        Route { shard: shard as u32, sources: addresses(&sources), replicas: Vec::new() }
     };
     (0..holders.first().map_or(0, Vec::len)).map(route).collect()
 }

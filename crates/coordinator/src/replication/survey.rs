@@ -27,6 +27,14 @@ pub struct Survey {
 /// An arrangement and a family, the absent nodes that left after such an object was committed, and the evidence wanted.
 type Absence = (ArrangementId, Object, Vec<NodeId>, Evidence);
 
+impl Replication {
+    /// One of these objects for each arrangement of copies among them.
+    pub fn one_of_each_arrangement(&self, objects: Vec<Object>) -> Vec<Object> {
+        let arranged = |object| Some((self.inventory.get(object)?.arrangement.id(), object));
+        BTreeMap::from_iter(objects.into_iter().filter_map(arranged)).into_values().collect()
+    }
+}
+
 impl Survey {
     /// Whether the `absent` nodes have, between them, every shard that is missing of these objects.
     pub fn is_on(

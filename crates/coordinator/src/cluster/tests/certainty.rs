@@ -160,6 +160,38 @@ fn the_side_of_a_cut_works_that_has_what_the_jobs_need() {
     assert_eq!(Vec::from_iter(rig.pass().1.into_keys()), [0, 1]);
 }
 
+/// Job 1 has ended on `h` too, and the sides have then changed places.
+fn stranded_result() -> Rig {
+    let mut rig = loaded_during_a_cut();
+    rig.submit_to("h", vec![lone(0, "a")], 1);
+    rig.finish();
+    rig.cut(2..4, 0..2, true);
+    rig.cut(0..2, 2..4, false);
+    rig.wait(10);
+    assert_eq!(rig.left_out(), ["n0", "n1"]);
+    rig
+}
+
+#[test]
+fn rows_are_read_on_the_side_of_a_cut_that_has_them() {
+    let rig = stranded_result();
+    for (graph, side) in [("h", 0..2), ("g", 2..4)] {
+        let (_, routes, _) = crate::edges::locate(rig.cluster.view(), graph, None, None).unwrap();
+        let side = Vec::from_iter(side.map(address));
+        assert!(routes.iter().all(|route| !route.sources.is_empty()), "{graph}");
+        assert!(routes.iter().flat_map(|route| &route.sources).all(|it| side.contains(it)), "{graph}");
+    }
+}
+
+#[test]
+fn the_side_of_a_cut_works_that_has_what_an_export_needs() {
+    let mut rig = stranded_result();
+    let key = super::exports::export_one_file(&mut rig);
+    rig.wait(10);
+    assert_eq!(rig.left_out(), ["n2", "n3"]);
+    assert!(rig.cluster.runs.attempt_at(&crate::runs::Work::Export(key)).is_some());
+}
+
 #[test]
 fn copies_in_one_rack_are_under_replicated_though_both_racks_use_the_same_names_of_machines() {
     let mut rig = Rig::new(4, None);

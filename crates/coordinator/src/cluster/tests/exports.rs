@@ -19,7 +19,7 @@ fn one_file_unstaged() -> (Rig, ExportKey) {
     (rig, key)
 }
 
-fn export_one_file(rig: &mut Rig) -> ExportKey {
+pub(super) fn export_one_file(rig: &mut Rig) -> ExportKey {
     export_as(rig, ExportRequest::default())
 }
 
