@@ -42,6 +42,7 @@ impl Cluster {
         if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
                 is_ring_stale |= self.judge_link(&work, node, fault);
+                self.members.avoid_bad_disks(self.runs.bad_disks_mut(&work), fault);
             }
             match (work, milestone) {
                 (Work::Export(key), milestone) => self.on_export_milestone(run, &key, node, milestone),

@@ -5,12 +5,13 @@
 //! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
 //! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
 //! [`holders`] says whose copies count, and [`former`] remembers the nodes that have left. [`quarantine`] says when a
-//! quarantined node is used all the same.
+//! quarantined node is used all the same, and [`bad_disks`] when several sit out together.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
 
 mod absences;
+mod bad_disks;
 mod coordinators;
 mod crashes;
 mod cuts;
@@ -68,7 +69,7 @@ pub struct Membership {
     roster: Roster,
     detector: FailureDetector,
     cuts: Cuts,
-    /// The nodes that stay in the ring in spite of their cuts, since jobs need what only they have.
+    /// The nodes that stay in the ring in spite of their cuts, since work needs what only they have.
     favoured: BTreeSet<NodeId>,
     next_spot_probe_at: Duration,
     crashes: CrashLog,

@@ -220,6 +220,14 @@ impl Node {
         }
     }
 
+    /// Keeps it out for the shortest quarantine at least. That is for no new fault, so later ones are no longer for it.
+    pub fn keep_out(&mut self, reason: &str, now: Duration) {
+        if let Some(session) = &mut self.session {
+            session.quarantined_until = session.quarantined_until.max(now + QUARANTINE);
+            session.quarantined_for.get_or_insert_with(|| reason.into());
+        }
+    }
+
     fn slowness(&self) -> Option<String> {
         if self.is_hung() {
             return Some(DISK_HANGS.into());

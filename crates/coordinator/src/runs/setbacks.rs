@@ -19,6 +19,8 @@ pub(super) struct Setbacks {
     failures: BTreeMap<NodeId, u32>,
     /// How often each node that only stores has failed to take a copy.
     refusals: BTreeMap<NodeId, u32>,
+    /// The nodes whose disks its next attempt is to do without.
+    bad_disks: BTreeSet<NodeId>,
 }
 
 impl Runs {
@@ -47,6 +49,11 @@ impl Runs {
     /// The most times that a node has refused any one piece of work.
     pub fn refusals_by(&self, node: NodeId) -> u32 {
         self.setbacks.values().filter_map(|it| it.refusals.get(&node)).copied().max().unwrap_or(0)
+    }
+
+    /// The nodes whose disks the next attempt at some work is to do without.
+    pub fn bad_disks_mut(&mut self, work: &Work) -> &mut BTreeSet<NodeId> {
+        &mut self.setbacks.entry(work.clone()).or_default().bad_disks
     }
 
     /// Notes that a probe has got through.

@@ -7,6 +7,7 @@ mod admission;
 mod answers;
 mod away;
 mod backfill;
+mod bad_disks;
 mod bounds;
 mod calls;
 mod certainty;
