@@ -1,6 +1,6 @@
 """One table of extreme values goes in and comes out by every way, and no name or argument is misread."""
 
-from datetime import timedelta
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from uuid import UUID
@@ -159,6 +159,25 @@ def test_a_weight_beyond_any_float_fails_only_the_ranks_that_need_it(
         ranks(where="id > 1")
 
 
+SHARED = pytest.mark.xfail(raises=phantom.JobFailed, reason="heavy-pair-outside-where-fails-pagerank")
+
+
+@pytest.mark.parametrize("heavy", [[1e160], pytest.param([1e308, 1e308], marks=SHARED)])
+def test_another_jobs_heavy_edge_leaves_the_ranks_alone(
+    cluster: phantom.Cluster, name: str, heavy: list[float]
+) -> None:
+    edges = {
+        "src": [1, 2, 3] + [1] * len(heavy),
+        "dst": [2, 3, 1] + [0] * len(heavy),
+        "w": [1e-160, 1, 1, *heavy],
+    }
+    job = {"algorithm": "pagerank", "weight": "w"}
+    batch = cluster.load(name, edges, edge_columns="w").submit(
+        [{"name": "own", "where": "id <> 0", **job}, {"name": "all", **job}]
+    )
+    assert batch["own"].to_arrow()["rank"].to_pylist() == pytest.approx([1 / 3] * 3)
+
+
 def test_files_of_two_scales_give_a_decimal_of_38_digits_or_an_error(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -285,6 +304,33 @@ def test_the_objects_in_a_frame_keep_their_values(cluster: phantom.Cluster, name
         assert graph.cc().to_arrow(with_columns="x").sort_by("id")["x"].to_pylist() == expected
     with pytest.raises(phantom.InvalidInput):
         cluster.load(name, pl.DataFrame({"src": [1], "dst": [2], "x": [object()]}))
+
+
+def test_an_integer_of_128_bits_is_not_taken_for_bytes(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "wide.parquet"
+    pl.DataFrame({"id": [1], "dst": [2], "x": pl.Series([300], dtype=pl.Int128)}).write_parquet(path)
+    with pytest.warns(match="`x` was left out"):
+        cluster.load(name, path, path, src="id")
+    with pytest.raises(phantom.InvalidInput, match="neither integers nor strings"):
+        cluster.load(f"{name}2", path, src="x", string_ids=True)
+
+
+def test_a_column_that_is_no_list_keeps_its_times(cluster: phantom.Cluster, name: str) -> None:
+    times = {1: date(2026, 3, 1), 2: datetime(2026, 3, 1, 5)}
+    for number, column in enumerate([times.values(), iter(times.values())]):
+        graph = cluster.load(
+            f"{name}{number}", {"src": [1, 1], "dst": [2, 3], "at": column}, edge_columns="at"
+        )
+        assert [it.hour for it in graph.edges_at(1).sort_by("dst")["at"].to_pylist()] == [0, 5]
+
+
+def test_series_that_could_be_matched_in_two_ways_are_refused(cluster: phantom.Cluster, name: str) -> None:
+    ids = pd.Series([1, 2, 3])
+    with pytest.raises(phantom.InvalidInput, match="different orders"):
+        cluster.load(name, {"src": ids, "dst": ids.sort_values(ascending=False)})
+    assert cluster.load(name, {"src": ids[:-1], "dst": ids[1:]}).edges == 2
 
 
 def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Cluster, name: str) -> None:
