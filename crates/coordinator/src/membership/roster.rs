@@ -113,6 +113,10 @@ impl Roster {
         self.iter().filter(|(_, node)| node.session.is_none()).map(|(id, _)| id)
     }
 
+    pub fn awaits_repair(&self, node: NodeId) -> bool {
+        self.nodes[&node].record.awaits_repair
+    }
+
     pub fn is_draining(&self, node: NodeId) -> bool {
         self.nodes[&node].record.draining
     }
@@ -143,6 +147,13 @@ impl Roster {
     /// The addresses of those of `nodes` that other nodes can reach, and whose disks answer.
     pub fn addresses(&self, nodes: &[NodeId]) -> Vec<Address> {
         nodes.iter().filter_map(|node| self.nodes.get(node)?.address().cloned()).collect()
+    }
+
+    /// The addresses of those of `nodes` that sit out for a cut, and whose disks answer.
+    pub fn cut_off_addresses(&self, nodes: &[NodeId]) -> Vec<Address> {
+        let answering = nodes.iter().filter_map(|node| self.nodes.get(node)).filter(|node| !node.is_hung());
+        let sessions = answering.filter_map(|node| node.session.as_ref());
+        sessions.filter(|it| it.cut_from.is_some()).map(|it| it.address.clone()).collect()
     }
 
     /// On how many machines these nodes are. Spot machines do not count, because nothing may depend on them.
