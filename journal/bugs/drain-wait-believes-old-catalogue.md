@@ -12,4 +12,4 @@
 
 **Cost.** One more write for each drain. The command waits for as long as the leader does.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Plain, spot, dead and repeated drains held, through restarts and on both stores.

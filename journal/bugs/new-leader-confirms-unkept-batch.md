@@ -12,4 +12,4 @@
 
 **Cost.** On full disks a new leader refuses every repeat while no keeper has its inheritance.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that this cost is [easily met](full-disks-refuse-repeat-of-done-batch.md). The fix stays, since the loss was worse.

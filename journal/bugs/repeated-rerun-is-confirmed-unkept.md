@@ -12,4 +12,4 @@
 
 **Cost.** A `rerun` that has nothing to do waits while writes do.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found only that cost.

@@ -12,4 +12,4 @@
 
 **Cost.** Such a restore may wait for every node.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found nothing.

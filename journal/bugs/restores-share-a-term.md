@@ -13,4 +13,4 @@ What does repeat is that two restores into empty stores take the same term, whic
 
 **Cost.** A restore takes two seconds more.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found nothing.

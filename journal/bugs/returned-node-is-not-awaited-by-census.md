@@ -12,4 +12,4 @@
 
 **Cost.** Such a restore needs `accept-loss` if a node that was given up is gone for good.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found nothing.

@@ -12,4 +12,4 @@
 
 **Cost.** No backup from before that restore is replaced until `--abandon-term`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found the same after a second restore, of a backup that that build had taken after the first. A restore now records the gap too, unless the store that it replaces is damaged, and the test covers that.

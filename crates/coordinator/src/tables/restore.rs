@@ -1,17 +1,20 @@
 //! What may replace what, among backups and stored catalogues, and what outlasts a restore.
 
 use phantom_api::Grant;
-use phantom_catalogue::Contents;
+use phantom_catalogue::{Contents, restored_in_term};
+use phantom_protocol::Term;
 
 use super::records::{NodeRecord, PastStamps, Record, RootRecord, TokenRecord, VotersRecord};
 use super::root::keys;
 
 /// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
 pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
-    let (Some(mut root), Some(replaced)) = (root_of(backup), root_of(stored)) else { return };
-    if root.cluster != replaced.cluster {
-        return;
+    let Some(mut root) = root_of(backup) else { return };
+    if let Some(earlier) = restored_in_term(backup) {
+        root.note_missing_gap(Term(earlier));
+        put(backup, &root);
     }
+    let Some(replaced) = root_of(stored).filter(|replaced| replaced.cluster == root.cluster) else { return };
     let past = PastStamps::rows(stored).filter_map(|(_, past)| past.ok());
     replaced.history.stamps.iter().cloned().map(PastStamps).chain(past).for_each(|past| put(backup, &past));
     if replaced.history.latest() >= root.history.latest() {

@@ -87,10 +87,8 @@ impl Root {
                 let latest = record.history.latest();
                 add_gap(&mut record.history.skipped, latest, restored);
                 record.close(restored);
-            } else if record.history.skipped.is_empty() {
-                // A release that kept no gaps has led on it, so any earlier write may be missing.
-                add_gap(&mut record.history.skipped, None, restored);
             }
+            record.note_missing_gap(restored);
             record.skip_ids_to(restored.0 * IDS_PER_TERM);
         }
         if restored_in.take_if(|restored| *restored == abandoned).is_some() {
@@ -266,6 +264,13 @@ impl RootRecord {
         let History { closed, revocation, unheard_revocations, .. } = &mut self.history;
         *closed = term.max(*closed);
         add_gap(unheard_revocations, *revocation, term);
+    }
+
+    /// If a release that kept no gaps has led on it since it was `restored`, any earlier write may be missing.
+    pub(super) fn note_missing_gap(&mut self, restored: Term) {
+        if restored <= self.history.closed && self.history.skipped.is_empty() {
+            add_gap(&mut self.history.skipped, None, restored);
+        }
     }
 
     fn skip_ids_to(&mut self, id: u64) {

@@ -111,10 +111,17 @@ fn a_restore_that_an_earlier_release_has_led_on_replaces_no_newer_backup() {
     let newer = rig.catalogue.clone();
     rig.cut_power(restored(old, 50), 51, config());
     rig.rejoin(0..2);
+    rig.wait(5);
+    rig.submit(vec![lone(0, "b")]);
     let mut root = rig.root();
     root["history"].as_object_mut().unwrap().remove("skipped").unwrap();
     rig.catalogue.insert(format!("cluster/{}", root["cluster"]), root.to_string().into()).unwrap();
+    let mut its_backup = rig.catalogue.clone();
     rig.hand_over();
+    assert!(crate::has_forgotten(&rig.catalogue, &newer));
+
+    crate::prepare_restore(&mut its_backup, &Contents::new());
+    rig.cut_power(restored(its_backup, 60), 61, config());
     assert!(crate::has_forgotten(&rig.catalogue, &newer));
 }
 
