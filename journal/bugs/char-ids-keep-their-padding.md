@@ -14,5 +14,6 @@
 
 **Cost.** Such ids are copied once more. A program that gave them with their spaces must leave those out.
 
-**Attempt to break it.** It found that `id = parent` then matched nothing, where `parent` is a `char(n)` too. A snapshot does not record the type of its ids, so they count as a `char(n)` wherever it has such a column.
+**Attempt to break it.** It found that `id = parent` then matched nothing, where `parent` is a `char(n)` too. A snapshot does not record the type of its ids, so a `char(n)` loses its padding beside any id.
 Plain strings as ids thus equal a `char(n)` that differs only in its padding, which in Spark they do not. `test_an_id_equals_a_char_that_has_its_padding` has the case that was found.
+A first form took the ids themselves for padded, and a second attempt found that `id = 'a'` then kept `'a '` too. That is mended (`test_plain_ids_keep_their_spaces_beside_a_char`).

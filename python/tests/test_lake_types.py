@@ -170,6 +170,26 @@ def test_an_id_equals_a_char_that_has_its_padding(
     phantom.verify(jobs, results=tmp_path / "out", **tables)
 
 
+def test_plain_ids_keep_their_spaces_beside_a_char(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    table = tmp_path / "table"
+    table.mkdir()
+    delta_table(table, {"name": "c", "type": "string"}, {"name": "p", "type": "string"}, chars("code", 4))
+    append(table, 1, "b", c=["a"], code=["x   "])
+    append(table, 2, "b", c=["a "], code=["x   "])
+    tables: dict[str, Any] = {"edges": table, "src": "p", "dst": "c", "edge_columns": "code"}
+    jobs = tmp_path / "jobs.jsonl"
+    filters = {"equal": "id = 'a'", "among": "id IN ('a ', 'z')"}
+    jobs.write_text(
+        "\n".join(json.dumps({"name": n, "algorithm": "cc", "where": it}) for n, it in filters.items())
+    )
+    batch = cluster.load(name, **tables).submit(jobs)
+    assert [batch[job].to_arrow()["id"].to_pylist() for job in filters] == [["a"], ["a "]]
+    batch.save(tmp_path / "out")
+    phantom.verify(jobs, results=tmp_path / "out", **tables)
+
+
 def test_a_partition_may_be_widened_from_dates_to_times(cluster: phantom.Cluster, tmp_path: Path) -> None:
     delta_table(tmp_path, {"name": "p", "type": "timestamp_ntz"})
     append(tmp_path, 1, "2026-03-01")

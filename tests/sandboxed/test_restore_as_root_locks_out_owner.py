@@ -2,11 +2,14 @@
 
 import os
 
+import pytest
+
 from .rigs import SCRATCH, Cluster
 
 NOBODY = 65534
 
 
+@pytest.mark.needs("root")
 def test_a_restore_leaves_no_file_that_the_folders_owner_cannot_read() -> None:
     cluster = Cluster(1)
     backup = SCRATCH / "backup"

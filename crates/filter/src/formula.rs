@@ -79,11 +79,14 @@ impl<T> Formula<T> {
         Ok(computed.widened(self.of_type))
     }
 
-    /// The same without its padding, if it is a column that has some.
+    /// The same without its padding, if it is a column that has some. Ids have none, and stay as they are.
     pub fn trimmed(&self, fields: &[Field]) -> Option<Self> {
-        let Step::Column(name, _) = &self.step else { return None };
-        padding::is_padded(name, fields)
-            .then(|| Self { of_type: self.of_type, step: Step::Trimmed(name.clone()) })
+        let Step::Column(name, of_type) = &self.step else { return None };
+        let step = match padding::is_id(name, fields) {
+            true => Step::Column(name.clone(), *of_type),
+            false => padding::is_padded(name, fields).then(|| Step::Trimmed(name.clone()))?,
+        };
+        Some(Self { of_type: self.of_type, step })
     }
 
     /// Fails if its value is that of a column that may have been decimal, since floats would give another result.

@@ -1,20 +1,24 @@
 //! A `char(n)` is padded with spaces. As in Spark, they do not count where it is compared with a literal or another `char(n)`.
-//! Beside any other text, or inside a `coalesce`, it is text with its spaces.
+//! Beside any other text, or inside a `coalesce`, it is text with its spaces. It also loses them beside an id, which never has padding.
 
 use phantom_format::columns::{Column, Field};
 
 use crate::operand::{Literal, Operand};
 
-/// The columns among some `operands`, if there are any and each is padded.
+/// The padded columns among some `operands`, if there are any and each other column holds ids.
 pub fn columns_among(operands: &[&Operand], fields: &[Field]) -> Option<Vec<String>> {
     let name =
         |operand: &&Operand| if let Operand::Column(name) = operand { Some(name.clone()) } else { None };
-    let names = Vec::from_iter(operands.iter().filter_map(name));
+    let names = Vec::from_iter(operands.iter().filter_map(name).filter(|name| !is_id(name, fields)));
     (!names.is_empty() && names.iter().all(|name| is_padded(name, fields))).then_some(names)
 }
 
 pub fn is_padded(name: &str, fields: &[Field]) -> bool {
     fields.iter().any(|field| field.is_padded && field.name == name)
+}
+
+pub fn is_id(name: &str, fields: &[Field]) -> bool {
+    fields.iter().any(|field| field.is_id && field.name == name)
 }
 
 pub fn trimmed_operand(operand: &Operand) -> Operand {

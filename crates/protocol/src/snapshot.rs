@@ -126,11 +126,8 @@ impl Snapshot {
         [&ends[..], &self.edge_fields].concat()
     }
 
-    /// Ids have lost any padding, so beside columns that have kept theirs they compare as a `char(n)` does.
     fn id_field(&self, name: &str) -> Field {
-        let is_padded =
-            self.text_ids && self.fields.iter().chain(&self.edge_fields).any(|field| field.is_padded);
-        Field { is_padded, ..Field::new(name, if self.text_ids { Kind::Text } else { Kind::Int }) }
+        Field { is_id: true, ..Field::new(name, if self.text_ids { Kind::Text } else { Kind::Int }) }
     }
 }
 

@@ -122,7 +122,10 @@ pub fn rerun_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
     ensure!(!client.submit_unless_full(&batch)?, "a keeper has had room");
     // Its end is not the one that this request saw, as if an earlier try had been carried out.
     let repeat = |service: phantom_coordinator::Coordinator| async move {
-        Ok(service.rerun(JobId(1), Some(0), None).await.is_ok())
+        match service.rerun(JobId(1), Some(0), None).await {
+            Err(error) if error.message.contains("too full to keep a copy") => Ok(false),
+            answer => answer.map(|_| true),
+        }
     };
     Ok(client.call(repeat)??)
 }

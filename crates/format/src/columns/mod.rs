@@ -95,6 +95,9 @@ pub struct Field {
     /// Whether it is text of a `char(n)`, whose last spaces do not count beside a literal or another such column.
     #[serde(default)]
     pub is_padded: bool,
+    /// Whether it stands for ids. Those of a `char(n)` have lost their padding, so any padded column does too beside them.
+    #[serde(skip)]
+    pub is_id: bool,
 }
 
 impl Field {
@@ -108,6 +111,7 @@ impl Field {
             precision: None,
             may_be_decimal: false,
             is_padded: false,
+            is_id: false,
         }
     }
 

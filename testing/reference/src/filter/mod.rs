@@ -149,8 +149,8 @@ impl<'g> Expression<'g> {
                 let compare = |left: &Value, right: &Value| match [left, right] {
                     [Value::Overflow, _] | [_, Value::Overflow] => Ok(ANY),
                     [Value::Text(a), Value::Text(b)] if Self::are_padded_alike(sides) => {
-                        let [a, b] =
-                            [str::from_utf8(a)?, str::from_utf8(b)?].map(|it| it.trim_end_matches(' '));
+                        let [a, b] = [(&sides[0], str::from_utf8(a)?), (&sides[1], str::from_utf8(b)?)]
+                            .map(|(side, text)| if side.is_id() { text } else { text.trim_end_matches(' ') });
                         Ok(certain(Some(accept(a.cmp(b)))))
                     }
                     _ => Ok(certain(left.compare(right)?.map(accept))),
@@ -174,20 +174,24 @@ impl<'g> Expression<'g> {
         }
     }
 
-    /// Whether a `char(n)` meets a literal or another `char(n)`, so that the spaces at their ends do not count.
+    /// Whether a `char(n)` meets a literal, an id or another `char(n)`, so that the spaces at its end do not count.
     fn are_padded_alike(sides: &[Self; 2]) -> bool {
         sides.iter().any(Self::is_padded)
-            && sides.iter().all(|it| it.is_padded() || matches!(it, Self::Literal(_)))
+            && sides.iter().all(|it| it.is_padded() || it.is_id() || matches!(it, Self::Literal(_)))
     }
 
     fn is_padded(&self) -> bool {
         match self {
             Self::Property(property) => property.is_padded,
-            Self::Id(graph) | Self::End(graph, _) => {
-                graph.columns.values().chain(graph.edge_columns.values()).any(|column| column.is_padded)
-            }
             Self::Other(column) | Self::OfRow(column) => column.is_padded(),
             _ => false,
+        }
+    }
+
+    fn is_id(&self) -> bool {
+        match self {
+            Self::Other(column) | Self::OfRow(column) => column.is_id(),
+            _ => matches!(self, Self::Id(_) | Self::End(..)),
         }
     }
 
