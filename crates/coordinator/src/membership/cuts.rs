@@ -32,13 +32,13 @@ impl Cuts {
     /// Chooses nodes to leave out until no cut joins two of the rest: a greedy vertex cover. `machines` has the
     /// machine of every node that is up, and the cluster needs `copies` machines with a node that `stores`. Each comes with
     /// the other end of the cut. Without one of the `lone_racks` all would be stored in one rack, so such a machine stays if
-    /// only one other is cut from it. Otherwise the `favoured` nodes stay.
-    pub fn cover(
+    /// only one other is cut from it. Otherwise the nodes with the least `blame` stay.
+    pub fn cover<B: Ord>(
         &self,
         machines: &BTreeMap<NodeId, &str>,
         stores: impl Fn(NodeId) -> bool,
         lone_racks: &BTreeSet<&str>,
-        favoured: &BTreeSet<NodeId>,
+        blame: impl Fn(NodeId) -> B,
         copies: usize,
     ) -> BTreeMap<NodeId, NodeId> {
         let mut left_out = BTreeMap::new();
@@ -53,7 +53,7 @@ impl Cuts {
             let storing = BTreeSet::from_iter(storing.map(|(_, &machine)| machine));
             let is_spare = |machine: &str| !storing.contains(machine) || storing.len() > copies;
             let (node, far_end) = self
-                .likeliest_cause(machines, &left_out, favoured, |machine| {
+                .likeliest_cause(machines, &left_out, &blame, |machine| {
                     is_spare(machine) && !staying.contains(&machine)
                 })
                 .expect("a cut is uncovered");
@@ -79,12 +79,13 @@ impl Cuts {
     }
 
     /// The end of an uncovered cut whose machine is in the most cuts, and its other end. A machine that `is_spare` comes
-    /// before any other. Not being reached weighs more than not reaching, which breaks the tie between the ends of a single cut.
-    fn likeliest_cause(
+    /// before any other, and then the node with the most `blame`. Not being reached weighs more than not reaching, which
+    /// breaks the tie between the ends of a single cut.
+    fn likeliest_cause<B: Ord>(
         &self,
         machines: &BTreeMap<NodeId, &str>,
         left_out: &BTreeMap<NodeId, NodeId>,
-        favoured: &BTreeSet<NodeId>,
+        blame: impl Fn(NodeId) -> B,
         is_spare: impl Fn(&str) -> bool,
     ) -> Option<(NodeId, NodeId)> {
         let uncovered =
@@ -94,8 +95,8 @@ impl Cuts {
             *weights.entry(machines[&from]).or_default() += 2;
             *weights.entry(machines[&to]).or_default() += 3;
         }
-        uncovered.flat_map(|(from, to)| [(from, to), (to, from)]).max_by_key(|(node, _)| {
-            (is_spare(machines[node]), !favoured.contains(node), weights[machines[node]])
-        })
+        uncovered
+            .flat_map(|(from, to)| [(from, to), (to, from)])
+            .max_by_key(|(node, _)| (is_spare(machines[node]), blame(*node), weights[machines[node]]))
     }
 }

@@ -272,6 +272,7 @@ impl Membership {
         cx.send(session, Order::Welcome(id, self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);
+        self.probe_suspect_link(node, &hello.address, cx);
         if !self.is_assembled {
             let down = self.roster.iter().filter(|(_, node)| node.session.is_none() && !node.is_spot());
             let missing_machines: BTreeSet<_> = down.map(|(_, node)| node.machine()).collect();
@@ -341,6 +342,7 @@ impl Membership {
         for &id in nodes {
             let node = self.roster.node_mut(id);
             node.interruptions = 0;
+            node.has_suspect_link = false;
             node.recalled_for.clear();
         }
     }
@@ -365,6 +367,18 @@ impl Membership {
             warn!(from = name(from), to = name(to), reached, "a link has changed");
         }
         is_news
+    }
+
+    /// Has a node that has reconnected tried from another machine, in another rack if there is one. A link that loses large
+    /// packets passes its greeting and its heartbeats, and then no order, so work waits for it and meets no fault.
+    fn probe_suspect_link(&self, node: NodeId, address: &Address, cx: &mut Context) {
+        if !self.roster.get(node).is_some_and(|node| node.has_suspect_link) {
+            return;
+        }
+        let trusted = self.reachable().filter(|(_, other)| !other.has_suspect_link && !other.is_spot());
+        if let Some((prober, _)) = trusted.max_by_key(|(other, _)| self.spread([&node, other])) {
+            self.roster.send(prober, Order::Probe(address.clone()), cx);
+        }
     }
 
     /// Has every cut tried again.

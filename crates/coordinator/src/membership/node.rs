@@ -44,6 +44,8 @@ pub(super) struct Node {
     pub refused_copy_at: Option<Duration>,
     /// When it has lately joined again without having been restarted.
     reconnected_at: VecDeque<Duration>,
+    /// Whether it last joined in that way, and has not helped to commit anything since.
+    pub has_suspect_link: bool,
     /// As of its last heartbeat.
     pub memory: Usage,
     /// Its host, and the room on its disk when it last said.
@@ -105,6 +107,7 @@ impl Node {
             recalled_for: BTreeSet::new(),
             refused_copy_at: None,
             reconnected_at: VecDeque::new(),
+            has_suspect_link: false,
             memory: Usage::default(),
             disk: DiskState::Answering,
             hung_call_at: None,
@@ -117,7 +120,9 @@ impl Node {
     /// Counts a greeting of the very process whose session has ended, before its record is replaced.
     pub fn note_greeting(&mut self, hello: &NodeHello, now: Duration) {
         // In a container every process has the same id.
-        if self.failed_at.is_some() && hello.process == self.record.process && hello.crash.is_none() {
+        self.has_suspect_link =
+            self.failed_at.is_some() && hello.process == self.record.process && hello.crash.is_none();
+        if self.has_suspect_link {
             self.reconnected_at.push_front(now);
             self.reconnected_at.truncate(RECONNECTIONS);
         }

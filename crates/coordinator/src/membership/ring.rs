@@ -108,7 +108,10 @@ impl Membership {
         let up = self.roster.iter().filter(|(_, node)| node.session.is_some());
         let machines = up.map(|(id, node)| (id, node.machine())).collect();
         let stores = |node| self.counts_copies_at(node) && !self.roster.process(node).spot;
-        let cover = self.cuts.cover(&machines, stores, &self.lone_racks(), favoured, self.copies);
+        let suspects = self.roster.iter().filter(|(_, node)| node.has_suspect_link);
+        let suspects = BTreeSet::from_iter(suspects.map(|(id, _)| id));
+        let blame = |node| (!favoured.contains(&node), suspects.contains(&node));
+        let cover = self.cuts.cover(&machines, stores, &self.lone_racks(), blame, self.copies);
         let left =
             Vec::from_iter(self.roster.up().filter(|&node| stores(node) && !cover.contains_key(&node)));
         if favoured.is_empty() || self.roster.count_machines(&left) >= self.copies {

@@ -102,3 +102,27 @@ fn a_load_gets_past_a_node_that_fails_again_and_again_although_it_commits_other_
     }
     assert_eq!(rig.loads.len(), 4, "three attempts are interrupted, and the fourth is not");
 }
+
+#[test]
+fn a_rack_whose_sessions_broke_under_work_is_probed_and_sits_out_although_it_is_the_larger() {
+    let mut rig = Rig::new(7, None);
+    rig.label(&[0, 0, 1, 1, 1, 1, 1]);
+    rig.wait(10);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.finish();
+    rig.submit_to("g", vec![lone(1, "a")], 1);
+    (2..7).for_each(|node| rig.kill(node));
+    let mut probes = Vec::new();
+    for node in 2..7 {
+        rig.sessions[node] = SessionId(100 + node as u64);
+        rig.cluster.hello(rig.sessions[node], Hello::Node(rig.hello(node)));
+        let orders = rig.cluster.reconcile().orders.into_iter();
+        probes.extend(orders.filter(|(_, order)| matches!(order, Order::Probe(_))));
+    }
+    for (session, order) in probes {
+        let Order::Probe(peer) = order else { unreachable!() };
+        assert!(rig.sessions[..2].contains(&session));
+        rig.act(|cluster| cluster.hear(session, Report::Probed(peer, false)));
+    }
+    assert_eq!(rig.left_out(), ["n2", "n3", "n4", "n5", "n6"]);
+}
