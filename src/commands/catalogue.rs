@@ -5,12 +5,12 @@ use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, bail, ensure};
-use phantom_catalogue::{Backup, Catalogue, Embedded};
+use phantom_catalogue::{Backup, Catalogue, Embedded, wait_after_restore};
 use serde_json::json;
 
 use crate::connect::Target;
 use crate::console::Console;
-use crate::daemon::catalogue::{EtcdFlags, open_embedded};
+use crate::daemon::catalogue::{EtcdFlags, open_embedded_as_owner};
 use crate::files::replace_durably;
 use crate::local::Cluster;
 
@@ -131,6 +131,7 @@ impl Restore {
              read, and then add --replace"
         );
         let term = catalogue.restore(backup, SystemTime::now()).await.with_context(unusable)?;
+        tokio::time::sleep(wait_after_restore(term, SystemTime::now())).await;
         let place = match &self.dir {
             Some(dir) => format!("--dir {}", dir.display()),
             None => format!("--etcd-prefix {}", self.etcd.etcd_prefix),
@@ -149,7 +150,9 @@ impl Restore {
     fn open_store(&self, local: Option<&Cluster>) -> Result<Catalogue> {
         match (local, &self.dir) {
             (Some(cluster), _) => cluster.open_catalogue(),
-            (None, Some(dir)) => check_is_for_a_coordinator(dir).and_then(|()| open_embedded(dir)),
+            (None, Some(dir)) => {
+                check_is_for_a_coordinator(dir).and_then(|()| open_embedded_as_owner(dir, dir))
+            }
             (None, None) => self.etcd.open(None),
         }
     }

@@ -135,12 +135,16 @@ impl Cluster {
         if let Some(earlier) = self.members.roster().at(&hello.address) {
             self.fail_node(earlier);
         }
-        let node = self.members.join(session, hello, self.tables.root.cluster(), &mut self.cx);
+        let node = self.members.join(session, hello, &self.tables.root, &mut self.cx);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();
         }
         self.admit_to_history(node, hello);
+        // Only the catalogue knows from now on that it was blank, and the keepers get no write before a stamp.
+        if self.members.roster().awaits_repair(node) && self.history.is_sound() {
+            self.history.stamp(&mut self.tables.root, &mut self.cx);
+        }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());
         self.tables.root.report_forgotten(&hello.process.id, self.replication.unlisted(&hello.stock));

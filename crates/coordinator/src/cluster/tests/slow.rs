@@ -229,6 +229,40 @@ fn work_ends_on_128_shared_machines_of_which_other_ones_are_slow_every_minute() 
     }
 }
 
+/// Of twelve machines another is slow in each `turn`, and a layout takes `building` seconds. Returns when the first attempt at a
+/// pass began that was left to run for a minute, if one was within ten.
+fn seconds_thrown_away(turn: u64, building: u64) -> Option<u64> {
+    let mut rig = Rig::new(12, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.held_builds = Some(Vec::new());
+    let began_at = rig.now;
+    (0..600).find_map(|second| {
+        rig.cores.fill(8);
+        rig.cores[(second / turn % 12) as usize] = 1;
+        rig.wait(1);
+        let attempt = rig.cluster.runs.attempts().next()?;
+        let (started_at, is_pass) = (attempt.started_at, attempt.pass().is_some());
+        let age = (rig.now - started_at).as_secs();
+        if !is_pass && age >= building {
+            for (node, built) in rig.held_builds.replace(Vec::new()).unwrap() {
+                rig.tell(node, built);
+            }
+        }
+        (is_pass && age >= 60).then(|| (started_at - began_at).as_secs())
+    })
+}
+
+#[test]
+fn a_pass_is_soon_left_to_run_while_slowness_wanders_however_long_its_layouts_take() {
+    for turn in [3, 5, 7, 10, 20] {
+        for building in [1, 4, 13, 40, 60] {
+            let seconds = seconds_thrown_away(turn, building);
+            let is_soon = seconds.is_some_and(|seconds| seconds <= 45 + 3 * building);
+            assert!(is_soon, "{seconds:?} s, with turns of {turn} s and layouts of {building} s");
+        }
+    }
+}
+
 #[test]
 fn work_ends_although_a_machine_all_but_stops_whenever_it_is_nearly_done() {
     for is_a_load in [true, false] {
@@ -267,6 +301,9 @@ fn nodes_that_are_late_with_a_stamp_do_not_each_have_it_sent_to_all_again() {
         rig.cluster.review_history();
         let orders = rig.cluster.reconcile().after_commit;
         sent_again += orders.iter().filter(|(_, order)| matches!(order, Order::Stamp(..))).count();
+        let history = rig.cluster.history();
+        assert!(history.acknowledged() < Some(stamp) || node >= 30, "after node {node}");
+        assert_eq!(history.voters().len(), 60, "after node {node}");
     }
     // One step would drop those that are late, and the next takes all back.
     assert_eq!(sent_again, 2 * 60);
