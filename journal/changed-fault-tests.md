@@ -279,3 +279,43 @@ Each row above that says "looser" and not "done" was taken up. No seed or number
 
 These stay as their rows describe them: `tail_rots`, which lists its job and does not read it; the reference's type for a column that is all NULL; the refusals of Iceberg folders;
 the bytes on each disk after a loss and a rolling restart; a standby over a slow link to etcd; the job that waits while new hosts join; and the three sandboxed tests that can pass without showing their fix.
+
+## Since f427a203
+
+An independent check read every change to a test, checker, reference or simulation up to `0fbfb409`. It ran nothing, so each verdict is by reading.
+No existing seed or number of seeds was changed, and no limit was raised.
+
+### Looser, or changed so that it passes
+
+| test | what changed | mend |
+|---|---|---|
+| the reference's `is_padded` | It has taken over the engine's shortcut: ids count as a `char(n)` if *any* column of the graph is one. With the plain ids `'a'` and `'a '` and an unrelated `char(n)`, `id = 'a'` then keeps both, and `verify` agrees. [The record](bugs/char-ids-keep-their-padding.md) admits this only beside a `char(n)`, and says "mended" | Record whether the ids were a `char(n)`. Until then, add an expected failure |
+| `test_an_id_equals_a_char_that_has_its_padding`, which is new | `0cf25447` replaced its `degree` with a `bfs`. `degree` evaluates `edge_where` as an aggregate does, which cannot compare an end's text with an edge column. The manual gives that limit only for aggregates, and says that every algorithm takes `edge_where` | Mend `degree`, or keep its case as an expected failure |
+| `the_default_quota_counts_no_room_that_only_one_rack_has` | It passed, and is now expected to fail, with the same figures. Its fix was undone for [a worse bug](bugs/full-rack-fails-queued-jobs.md), which has a test | List it among the known issues |
+
+### As strict, or stricter
+
+| tests | why |
+|---|---|
+| the simulation's `faltering_rack` | Stricter: it submits after 6 s and demands two racks of each new result. Earlier results are still checked when repair ends |
+| the simulation's `keepers_on_bad_disks`, `garbage` and `Workload::end`; the audit's `evidence` and `results_in`; `slow`'s late stamps | They only add demands or narrow excuses. The audit's `groups` gives the same verdict |
+| `narrowing`: `jobs_that_must_start_again_apart…` | Its memory grew by a short search's room, which such passes now leave. It keeps every assertion, and a new one shows that the jobs still cease to fit together |
+| `waits`: `endless_jobs_leave_room…` | It has lost its mark, and is otherwise the same |
+| `downloads`: `a_job_that_is_rerun_while…` | It waits for the new job's id, which removes a race of its own, and keeps its assertions. That this race caused its one failure is not proved |
+| the engine's `a_sum_that_has_stopped…` | It follows the mended rule, and still demands the failure where the job's graph has the sum |
+| the reference's `IN` and `BETWEEN` | They changed with the engine, but `test_decimals.py` holds both to DuckDB |
+| `test_load_root_opens_closed_columns.py` | Its case from outside the root now passes in `tests/api/grants.rs`, by three paths, and demands the refusal's words |
+| the client's drain; `test_real_s3.py`; the tests of filters, decimals and lakes | They add cases or share a set-up, and keep every assertion |
+
+### New tests
+
+Each asserts something. No expected failure would be satisfied by a broken set-up, and none of the tests has a tight limit in real time.
+
+| test | weakness | mend |
+|---|---|---|
+| `nor_is_a_repeated_rerun_confirmed…` | Any error counts as the refusal | Look for "too full to keep a copy", and demand success once there is room |
+| `a_restless_leader_splits_no_job…` | Nothing shows that seed 163 still reaches the case | Count that case in the tally |
+| `a_first_value_keeps_a_byte_order_mark_without_quotes`, an expected failure | `the_start_of_a_file_that_was_joined…` demands the opposite of nearly the same bytes, so no fix can pass both | Give it an option that settles the doubt |
+| `test_another_jobs_heavy_edge…`: its expected failure | It is not strict, so it will not tell when the bug is mended | Add `strict=True` |
+| `test_restore_as_root_locks_out_owner.py` | Without root its `chown` fails, and the test is not skipped | Mark it `needs("root")` |
+| the audit's two new limits of 30 s, for a new low and for naming a copy | They are in real time, so a starved host could break them | Nothing, unless it happens |
