@@ -14,4 +14,4 @@
 
 **Cost.** A file that is damaged before its footer, or that an earlier build wrote wrongly, is written again only with `--replace`.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that [a damaged file is kept with exit 0](repeated-download-keeps-damaged-file.md). The fix stays, since the loss was worse.

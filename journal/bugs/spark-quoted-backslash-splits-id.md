@@ -15,4 +15,4 @@ A file that has been renamed shows nothing, and is read as RFC 4180 has it.
 
 **Cost.** Such a table needs `--escape` if a column that is read has a quoted `\\`. Its text is searched for backslashes.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that `--escape '\'` then took a backslash from `\\server\share`, which Spark does not quote. In a `.csv` file with such a name a given escape now counts only within quotes.

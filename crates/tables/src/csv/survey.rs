@@ -14,6 +14,7 @@ use super::records::{Cell, Records, comment_or_row};
 use super::sample::Sample;
 use super::{Dialect, Escape, Syntax, delimiter, doubts, value};
 use crate::Error;
+use crate::late_jobs::job_of;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Reading, Survey, Weight};
 
@@ -37,11 +38,14 @@ pub fn survey(
     let marks = reading.marks;
     let quote = marks.quote.unwrap_or(Some(b'"'));
     let escape = marks.escape.flatten().filter(|&byte| Some(byte) != quote);
+    // Spark gives the files of a Hive table such names too, but without this ending.
+    let is_by_spark =
+        job_of(file).is_some() && file.path.rsplit('/').next().is_some_and(|it| it.contains(".csv"));
     let syntax = Syntax {
         compression: Compression::of(file, weight)?,
         delimiter: b',',
         quote,
-        escape: escape.map(|byte| Escape { byte, is_only_in_quotes: false }),
+        escape: escape.map(|byte| Escape { byte, is_only_in_quotes: is_by_spark }),
         comment: marks.comment.unwrap_or(Some(b'#')),
         is_comment_given: marks.comment.is_some(),
     };

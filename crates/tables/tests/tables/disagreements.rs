@@ -34,6 +34,8 @@ fn sparks_name_for_a_file_puts_its_backslashes_in_doubt() {
     let doubled = input(BY_SPARK, r#""a\\, b""#);
     assert_settled(doubled.input(), r"--escape=\", &[r"'ann' 'a\, b'"]);
     assert_settled(doubled.input(), "--escape=", &[r"'ann' 'a\\, b'"]);
+    let also_bare = input(BY_SPARK, "\"a\\\\, b\"\nann,\\\\host");
+    assert_settled(also_bare.input(), r"--escape=\", &[r"'ann' 'a\, b'", r"'ann' '\\host'"]);
     for (name, id) in [("e/a.csv", r#""a\\, b""#), (BY_SPARK, r"a\\b"), (BY_SPARK, r#""a\\b ""c""""#)] {
         assert!(rows(&input(name, id).input()).unwrap()[0].contains(r"a\\"), "{id}");
     }
