@@ -144,3 +144,32 @@ fn an_absent_nodes_name_goes_to_its_folder_on_another_host_but_not_to_a_new_one(
         assert_eq!(rig.cluster.members.name_for(&hello), expected);
     }
 }
+
+/// An open bug: see `journal/bugs/wide-cut-found-slowly.md`.
+#[test]
+#[should_panic = "the ring still spans the cut"]
+fn a_cut_between_two_large_racks_is_found_in_two_rounds() {
+    let mut rig = Rig::new(20, None);
+    let rack = |node: usize| node / 10;
+    rig.label(&Vec::from_iter((0..20).map(rack)));
+    rig.wait(10);
+    let ring = |rig: &Rig| Vec::from_iter(rig.cluster.members.ring().nodes().iter().map(|node| node.0));
+    assert_eq!(ring(&rig).len(), 20);
+    for _ in 0..2 {
+        // Each member of a run probes the first peer that it has lost, and then whomever the leader names.
+        let members = ring(&rig);
+        for &node in &members {
+            if let Some(&peer) = members.iter().find(|&&peer| rack(peer) != rack(node)) {
+                rig.cluster.hear(rig.sessions[node], Report::Probed(address(peer), false));
+            }
+        }
+        for (session, order) in rig.cluster.reconcile().orders {
+            let Order::Probe(target) = order else { continue };
+            let node = rig.sessions.iter().position(|&it| it == session).unwrap();
+            let peer = (0..20).find(|&peer| address(peer) == target).unwrap();
+            rig.cluster.hear(session, Report::Probed(target, rack(node) == rack(peer)));
+        }
+    }
+    let members = ring(&rig);
+    assert!(members.iter().all(|&node| rack(node) == rack(members[0])), "the ring still spans the cut");
+}
