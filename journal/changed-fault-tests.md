@@ -319,3 +319,6 @@ Each asserts something. No expected failure would be satisfied by a broken set-u
 | `test_another_jobs_heavy_edge…`: its expected failure | It is not strict, so it will not tell when the bug is mended | Add `strict=True` |
 | `test_restore_as_root_locks_out_owner.py` | Without root its `chown` fails, and the test is not skipped | Mark it `needs("root")` |
 | the audit's two new limits of 30 s, for a new low and for naming a copy | They are in real time, so a starved host could break them | Nothing, unless it happens |
+
+Since that check, the reference and the engine keep the spaces of plain ids, with a test against stated answers. The repeated rerun looks for its refusal's words, the restore by root needs root,
+and the default quota is among the known issues. `degree`'s refusal is among [the untested faults](untested-faults.md#input). The rest stands.

@@ -4,40 +4,44 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## The catalogue
 
-- A restore into an empty store [forgets the drain of a node that has been down ever since](bugs/restore-brings-drained-nodes-back.md).
-- A restore into etcd within a second of one into the embedded store did not list the backup's newest snapshots. It was seen twice. Both may have taken the same term from the clock.
 - [A replaced coordinator](bugs/replaced-coordinator-still-answers.md) answers if its nodes have restarted on other ports, and it reaches their machines while its successor cannot reach it.
 - A lost catalogue that only new machines have called answers as a new cluster, until old machines call.
 
 ## Copies
 
+- A node that starts with an old disk may be ready before its repair if the leader changes. Readiness does not ask whether a node has its copy of the catalogue.
 - [Disks that are mounted over two stopped nodes](bugs/unannounced-mount-hides-data.md) hide their data.
-- While the cluster waits for machines, a blank node under a new name is ready at once.
 - A load deals its shards evenly, so a disk that is much smaller than the others fills and is left out.
 
 ## Access and quotas
 
+- `rerun` exits with 0 when a closed column fails the job at once.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
 - Scratch files of reshaped columns count in no quota, and may take half of a disk's free room.
 
 ## Input
 
-- Text such as `31-08-22` is ordered by its letters, since it may be a sort code. A row's first value loses a leading U+FEFF.
+- Text such as `31-08-22` is ordered by its letters, since it may be a sort code.
 - Nested columns, and a column `id` that is not the id, are left out with only a warning.
-- An id in a `char(n)` column is read as it is stored, and in such a partition it is padded. `id = 'ab'` does not find a padded one.
-- Files of `DECIMAL(38,2)` and `DECIMAL(38,4)` give a column of 40 digits, which Polars refuses and DuckDB rounds. Some `BETWEEN`s of mixed types differed from DuckDB's.
+- A decimal of over 15 digits that lies almost halfway between two 32-bit floats [may be rounded to the other one](bugs/between-has-two-types.md) than in DuckDB.
+- A Delta vertex table whose id is its partition column is refused as damaged.
+- A pandas `Categorical` of UUIDs raises a bare `OSError`.
+- `degree` refuses an `edge_where` that compares an end's text with an edge column, as an aggregate does.
 
 ## Results
 
+- If the user has removed `_SUCCESS`, a repeated export may give its parts new names in S3 or after a rerun.
 - A multipart upload stays open if its process ends first, or if the answer with its id is lost.
-- A failed download leaves no lasting note, so an older job that is asked for afterwards fills its folder.
 - Where S3 cannot abort an upload, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - The bound of `leiden` is likely and not certain.
-- A weighted `pagerank` fails if one pair's weight reaches the largest float, even outside its `where`.
 - A layout that does not fit is refused with its own figure, and a job may then ask for more.
 
 ## Progress and memory
 
+- With 16 endless jobs, no turn was given for seven minutes. Resuming a betweenness of 100,000 samples took 58 s, which the budget for turns may charge to the whole cluster.
+- Searches waited 20 to 123 s in scarce memory, before [long passes left them room](bugs/short-search-waits-for-memory.md). One still waits beside a job that alone leaves none.
+- A node with little memory that was the whole second rack once failed a load.
+- A job that is stopped at the memory limit as it resumes, and a divided pass of an outside algorithm that cannot be narrowed, [start from superstep 0](../docs/recovery.md#limits).
 - [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s.
 - Admission counts neither the tables of packs nor the ids that a job looks up, so such work may be stopped at the limit. Searches and filters on ids of 600 bytes were not, in half of the estimated memory.
 - A layout that overruns while it is built, or a job that overruns in allocations of under 32 KiB, can have a neighbour stopped.
