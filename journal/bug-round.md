@@ -100,7 +100,6 @@ Each was an independent test on real processes. The last table says which of the
 | [drained-node-returns-under-mates-name](bugs/drained-node-returns-under-mates-name.md) | an independent attempt to break the fixes for copies | mended | yes |
 | [drained-while-silent-comes-back](bugs/drained-while-silent-comes-back.md) | an independent test of the operator's tools | mended | yes |
 | [draining-most-voters-stops-cluster](bugs/draining-most-voters-stops-cluster.md) | an independent test of the operator's tools | mended | with its group |
-| [durations-in-mixed-units](bugs/durations-in-mixed-units.md) |  | mended | yes |
 | [early-job-done-in-one-rack](bugs/early-job-done-in-one-rack.md) | an independent test that followed earlier leads | mended | with its group |
 | [early-load-does-not-fit](bugs/early-load-does-not-fit.md) | an independent test of the known bugs | mended | no |
 | [edge-columns-refuse-capitals](bugs/edge-columns-refuse-capitals.md) | loading one small table as spreadsheets save it | mended | no |

@@ -1,4 +1,4 @@
-"""A batch that is done is repeated while every node's disk is full, before and after a restart of the coordinator."""
+"""A batch that is done is repeated on full disks, before and after a restart of the coordinator."""
 
 import os
 
