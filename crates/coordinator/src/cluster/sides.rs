@@ -11,6 +11,9 @@ use super::Cluster;
 use crate::ids::NodeId;
 use crate::queries::results;
 
+/// So many jobs, and so many exports. Jobs decide first, since an export may wait for its folder without end.
+type Count = (usize, usize);
+
 impl Cluster {
     /// The caller then updates the ring.
     pub(super) fn choose_sides(&mut self) {
@@ -21,10 +24,10 @@ impl Cluster {
             return;
         }
         let needs = self.holders_for_open_work();
-        let count_stranded = |out: &BTreeSet<NodeId>| -> usize {
+        let count_stranded = |out: &BTreeSet<NodeId>| -> Count {
             let stranded =
                 needs.iter().filter(|(shards, _)| shards.iter().any(|holders| holders.is_subset(out)));
-            stranded.map(|(_, jobs)| jobs).sum()
+            stranded.fold((0, 0), |all, (_, (jobs, exports))| (all.0 + jobs, all.1 + exports))
         };
         let is_out_of_reach = |holders: &&BTreeSet<NodeId>| holders.is_subset(&cut_off);
         let favoured =
@@ -36,9 +39,8 @@ impl Cluster {
         }
     }
 
-    /// For each export, and each set of open jobs that read the same objects, the holders of each shard that it reads. Each
-    /// comes with the number of jobs, and an export counts as one.
-    fn holders_for_open_work(&self) -> Vec<(BTreeSet<BTreeSet<NodeId>>, usize)> {
+    /// For each export, and each set of open jobs that read the same objects, the holders of each shard that it reads.
+    fn holders_for_open_work(&self) -> Vec<(BTreeSet<BTreeSet<NodeId>>, Count)> {
         let jobs = &self.tables.jobs;
         let mut inputs = BTreeMap::<_, usize>::new();
         for job in jobs.open().filter(|job| !job.awaits_load) {
@@ -46,12 +48,12 @@ impl Cluster {
             *inputs.entry((job.snapshot, BTreeSet::from_iter(used))).or_default() += 1;
         }
         let of_jobs = inputs.into_iter().map(|((snapshot, used), count)| {
-            (Vec::from_iter(self.replication.objects_of(snapshot).chain(used)), count)
+            (Vec::from_iter(self.replication.objects_of(snapshot).chain(used)), (count, 0))
         });
         let staging = self.exports.iter().filter(|(_, export)| !export.unstaged.is_empty());
         let of_exports =
-            staging.map(|(_, export)| (self.replication.one_of_each_arrangement(export.objects()), 1));
-        let with_holders = |(objects, count): (Vec<_>, usize)| {
+            staging.map(|(_, export)| (self.replication.one_of_each_arrangement(export.objects()), (0, 1)));
+        let with_holders = |(objects, count): (Vec<_>, Count)| {
             let shards = objects.into_iter().filter_map(|object| self.replication.holders(object)).flatten();
             (shards.map(BTreeSet::from_iter).collect(), count)
         };
