@@ -187,11 +187,13 @@ fn rows_are_read_on_the_side_of_a_cut_that_has_them() {
 fn an_export_that_does_not_end_keeps_no_job_waiting_on_the_other_side_of_a_cut() {
     let mut rig = stranded_result();
     rig.begin(&load_request("later", "i", 1000, None)).unwrap();
+    rig.wait(10);
     super::exports::export_one_file(&mut rig);
     rig.wait(10);
     assert_eq!(rig.left_out(), ["n2", "n3"]);
     rig.submit_to("i", vec![lone(0, "b")], 1);
     rig.wait(10);
+    assert_eq!(rig.left_out(), ["n0", "n1"]);
     assert_eq!(rig.job(2).state, JobState::Running);
 }
 
