@@ -186,6 +186,7 @@ fn rows_are_read_on_the_side_of_a_cut_that_has_them() {
 #[test]
 fn an_export_that_does_not_end_keeps_no_job_waiting_on_the_other_side_of_a_cut() {
     let mut rig = stranded_result();
+    rig.held_repairs = Some(Vec::new());
     rig.begin(&load_request("later", "i", 1000, None)).unwrap();
     rig.wait(10);
     super::exports::export_one_file(&mut rig);
