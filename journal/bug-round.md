@@ -4,17 +4,15 @@ Each bug's record has its cause, its test and what its fix cost. [The check of t
 
 ## What the fixes cost a night
 
-`python3 -m benchmarks.long_night` on a quiet machine of 32 cores, three runs of each build in turn, with every answer verified.
+`python3 -m benchmarks.long_night` on a machine of 32 cores, three runs of each build in turn, with every answer verified.
 
-| | 2c3c7b0a | 5114ee47 | medians |
+| | 2c3c7b0a | 0bfccf0d | medians |
 |---|---|---|---|
-| seconds | 171, 156, 159 | 161, 168, 162 | 1.02 |
-| of which the load | 57, 48, 48 | 48, 55, 55 | 1.14 |
-| core-seconds | 4,835, 4,447, 4,538 | 4,508, 4,644, 4,410 | 0.99 |
-| sent, GB | 89.5 | 93.9 | 1.05 |
-| peak memory, GB | 44.1, 44.6, 44.2 | 41.1, 44.4, 44.4 | 1.00 |
+| seconds | 168, 166, 176 | 178, 190, 172 | 1.06 |
+| sent, GB | 89.6, 91.8, 89.5 | 93.9, 93.9, 95.7 | 1.05 |
 
-The ranges overlap, except for the bytes that are sent.
+The ranges of the times overlap, and the later build's runs waited longer for the host's processors: 85 to 337 s in all, against 2 to 47 s.
+An earlier comparison, of 5114ee47, gave 1.02 for the time, 1.14 for its load, 0.99 for processor time and 1.00 for peak memory.
 
 ## Attempts to break the fixes
 
@@ -34,6 +32,7 @@ Each was an independent test on real processes. The last table says which of the
 | quarantine, repair, large writes, repeats and stamps | 1,843 jobs under full disks, restarts, drains and the loss of a rack. 51 large batches through the loss of the store | Five, of which one was new: repeats that no keeper had were confirmed in two ways, a restore's census had two gaps, and full disks took turns | Hung disks during downloads, and S3 |
 | repeats, the census, drains, readiness and closed files | Five kinds of drain on both stores, power cuts, and two runs under load | Seven, of which two were new. One lost a snapshot. Two are open | Closed paths in S3, and a rollback of etcd |
 | decimals, filters, padded ids and frames | About 3,000 filters against DuckDB, 115 frames, and 84 weighted PageRanks | Seven, of which three were new wrong answers. One is open | Faults of nodes, and exports of decimals |
+| cuts, bad disks, the room for searches, repeated downloads and `up` | Jobs and loads during a cut, repair on flapping disks, and an adopted file | Five, of which three were new. Two are open | Downloads in S3, and cuts in three |
 
 ## Every bug
 
@@ -140,7 +139,7 @@ Each was an independent test on real processes. The last table says which of the
 | [freed-disks-keep-no-catalogue](bugs/freed-disks-keep-no-catalogue.md) | an independent test of the core | mended | no |
 | [full-disks-fail-a-sound-job](bugs/full-disks-fail-a-sound-job.md) | a check of the manual against the promises | open |  |
 | [full-disks-refuse-repeat-of-done-batch](bugs/full-disks-refuse-repeat-of-done-batch.md) | an independent attempt to break the fixes | open |  |
-| [full-disks-take-turns-to-fail-load](bugs/full-disks-take-turns-to-fail-load.md) | an independent attempt to break the fixes to quarantine | mended | no |
+| [full-disks-take-turns-to-fail-load](bugs/full-disks-take-turns-to-fail-load.md) | an independent attempt to break the fixes to quarantine | mended | yes |
 | [full-disks-write-has-no-tail](bugs/full-disks-write-has-no-tail.md) | a review of the known limits, and shown in the simulation | mended for new work; open for removals beyond a reserve | yes |
 | [full-rack-fails-queued-jobs](bugs/full-rack-fails-queued-jobs.md) | an independent test of the core | mended | no |
 | [give-up-overlooks-kept-data](bugs/give-up-overlooks-kept-data.md) | reading the code | mended | no |
@@ -192,7 +191,7 @@ Each was an independent test on real processes. The last table says which of the
 | [moved-link-fails-load-that-goes-on](bugs/moved-link-fails-load-that-goes-on.md) | an independent test of loads | mended in part | no |
 | [names-and-values-silently-misread](bugs/names-and-values-silently-misread.md) | an independent test that followed earlier leads | mended | with its group |
 | [narrowed-grant-fails-sound-jobs](bugs/narrowed-grant-fails-sound-jobs.md) | a check of the manual against the promises | open |  |
-| [nat-among-integers-rounds-them](bugs/nat-among-integers-rounds-them.md) | an independent test of the connectors | mended | no |
+| [nat-among-integers-rounds-them](bugs/nat-among-integers-rounds-them.md) | an independent test of the connectors | mended | yes |
 | [neighbours-overrun-shuts-everyone-out](bugs/neighbours-overrun-shuts-everyone-out.md) | an independent test of memory and progress | mended | no |
 | [nested-between-swells-coordinator](bugs/nested-between-swells-coordinator.md) | an independent test of the analysts' tools | mended | yes |
 | [networkx-drops-nanoseconds](bugs/networkx-drops-nanoseconds.md) | an independent test of an analyst's work | mended | with its group |
@@ -220,7 +219,7 @@ Each was an independent test on real processes. The last table says which of the
 | [padded-hours-become-text](bugs/padded-hours-become-text.md) | an independent attempt to break the fixes to input | mended | no |
 | [plain-http-retry-acts-twice](bugs/plain-http-retry-acts-twice.md) | an independent test of requests | mended | no |
 | [polars-int128-loads-as-bytes](bugs/polars-int128-loads-as-bytes.md) | an independent test of the connectors | mended | no |
-| [polars-objects-load-as-addresses](bugs/polars-objects-load-as-addresses.md) | an independent test of the connectors | mended | no |
+| [polars-objects-load-as-addresses](bugs/polars-objects-load-as-addresses.md) | an independent test of the connectors | mended | yes |
 | [position-deletes-swell-plan](bugs/position-deletes-swell-plan.md) | an independent test of the connectors | mended | with its group |
 | [power-cut-calls-results-lost](bugs/power-cut-calls-results-lost.md) | the audit, in CI | mended | yes |
 | [printed-decimal-changes-last-digit](bugs/printed-decimal-changes-last-digit.md) | an attempt to break the fixes | mended | no |
@@ -272,7 +271,7 @@ Each was an independent test on real processes. The last table says which of the
 | [restarting-unread-holders-makes-snapshot-gone](bugs/restarting-unread-holders-makes-snapshot-gone.md) | an independent test of the fixes to requests | mended | yes |
 | [restarts-pile-vertex-table-on-one-disk](bugs/restarts-pile-vertex-table-on-one-disk.md) | an independent test of copies, racks and drains | mended | with its group |
 | [restless-leader-splits-unqueued-job](bugs/restless-leader-splits-unqueued-job.md) | seed 163 of the simulation with `--faltering` | mended | yes |
-| [restore-as-root-locks-out-owner](bugs/restore-as-root-locks-out-owner.md) | an independent test of the operator's tools | mended | no |
+| [restore-as-root-locks-out-owner](bugs/restore-as-root-locks-out-owner.md) | an independent test of the operator's tools | mended | yes |
 | [restore-brings-drained-nodes-back](bugs/restore-brings-drained-nodes-back.md) | an independent test of the core | mended, but open for a node that was down throughout | no |
 | [restore-revives-grant-without-token](bugs/restore-revives-grant-without-token.md) | an independent test of the operator's tools | mended | yes |
 | [restore-trusts-former-voters](bugs/restore-trusts-former-voters.md) | a review of the known limits | mended | yes |
@@ -291,13 +290,14 @@ Each was an independent test on real processes. The last table says which of the
 | [rival-exports-nest-tables](bugs/rival-exports-nest-tables.md) | an independent test of an analyst's work | mended | with its group |
 | [rolling-start-never-ready](bugs/rolling-start-never-ready.md) | an independent attempt to break the fix that caused it | mended before any release had it | no |
 | [rotten-tail-is-never-mended](bugs/rotten-tail-is-never-mended.md) | an independent attempt to break the fixes for the catalogue | mended | no |
-| [rows-across-cut](bugs/rows-across-cut.md) | an independent test of the core | mended | no |
+| [rows-across-cut](bugs/rows-across-cut.md) | an independent test of the core | mended | yes |
 | [s3-faults-still-fail-work](bugs/s3-faults-still-fail-work.md) | reading, after an earlier mend | mended | yes |
 | [same-size-and-time-is-unchanged](bugs/same-size-and-time-is-unchanged.md) | an independent check of the known issues | mended | with its group |
 | [shared-disk-counts-for-each-node](bugs/shared-disk-counts-for-each-node.md) | reading the code | mended | no |
 | [shared-weighted-pagerank-is-nan](bugs/shared-weighted-pagerank-is-nan.md) | an independent test of the fixes to values | mended | no |
+| [short-first-job-takes-room-of-search](bugs/short-first-job-takes-room-of-search.md) | an independent attempt to break the fixes | open |  |
 | [short-search-waits-for-layout](bugs/short-search-waits-for-layout.md) | an independent check of clients' records | mended | no |
-| [short-search-waits-for-memory](bugs/short-search-waits-for-memory.md) | an independent check of the promises | mended | no |
+| [short-search-waits-for-memory](bugs/short-search-waits-for-memory.md) | an independent check of the promises | mended | yes |
 | [shrinking-the-chart-loses-results](bugs/shrinking-the-chart-loses-results.md) | an independent test of the operator's tools | mended | with its group |
 | [sigterm-of-two-nodes-saves-nothing](bugs/sigterm-of-two-nodes-saves-nothing.md) | an independent test of copies, racks and drains | mended | with its group |
 | [silent-machines-ids-count-again](bugs/silent-machines-ids-count-again.md) | seed 800128 of the simulation with `--operator` | mended | no |
@@ -352,7 +352,7 @@ Each was an independent test on real processes. The last table says which of the
 | [unseen-oom-never-fails-job](bugs/unseen-oom-never-fails-job.md) | reading, during an earlier mend | open |  |
 | [up-cannot-upgrade-on-full-disk](bugs/up-cannot-upgrade-on-full-disk.md) | an independent test of the operator's tools | mended | no |
 | [up-ignores-changed-settings](bugs/up-ignores-changed-settings.md) | an independent test of the operator's tools | mended | with its group |
-| [up-ignores-numbers-of-machines](bugs/up-ignores-numbers-of-machines.md) | an independent test of the operator's tools | mended | no |
+| [up-ignores-numbers-of-machines](bugs/up-ignores-numbers-of-machines.md) | an independent test of the operator's tools | mended | yes |
 | [upgrade-blames-user-for-anothers-removed-job](bugs/upgrade-blames-user-for-anothers-removed-job.md) | an independent test of the fixes to requests | open |  |
 | [upgrade-breaks-exports](bugs/upgrade-breaks-exports.md) | an independent test of the fixes to results | kept, as upgrade steps |  |
 | [upgrade-lets-backup-replace-newer](bugs/upgrade-lets-backup-replace-newer.md) | an independent test of the operator's tools | mended | yes |
@@ -370,7 +370,7 @@ Each was an independent test on real processes. The last table says which of the
 | [waiting-write-hides-results-from-new-leader](bugs/waiting-write-hides-results-from-new-leader.md) | CI, where `test_new_leader_fails_all_hung_disks.py` failed once | mended | no |
 | [wandering-slowness-restarts-load](bugs/wandering-slowness-restarts-load.md) | the runs at the real size, and reproduced by an independent test of size and slowness | mended | no |
 | [wandering-slowness-restarts-storing](bugs/wandering-slowness-restarts-storing.md) | the narrow night | mended | no |
-| [wandering-slowness-starves-pagerank](bugs/wandering-slowness-starves-pagerank.md) | an independent test of size and slowness, and again by a rerun of that test after the first fix | mended | no |
+| [wandering-slowness-starves-pagerank](bugs/wandering-slowness-starves-pagerank.md) | an independent test of size and slowness, and again by a rerun of that test after the first fix | mended | yes |
 | [wide-cut-found-slowly](bugs/wide-cut-found-slowly.md) | an independent test of the core | open; no fix has been tried |  |
 | [wide-results-fill-the-disks](bugs/wide-results-fill-the-disks.md) | an independent test of access and quotas | mended | with its group |
 | [widened-partition-revives-rows](bugs/widened-partition-revives-rows.md) | an independent test of the connectors | mended | with its group |

@@ -4,6 +4,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## The catalogue
 
+- A restore by root into a missing folder below another user's leaves journals that this user cannot open.
 - [A replaced coordinator](bugs/replaced-coordinator-still-answers.md) answers if its nodes have restarted on other ports, and it reaches their machines while its successor cannot reach it.
 - A lost catalogue that only new machines have called answers as a new cluster, until old machines call.
 
@@ -39,7 +40,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Progress and memory
 
 - With 16 endless jobs, no turn was given for seven minutes. Resuming a betweenness of 100,000 samples took 58 s, which the budget for turns may charge to the whole cluster.
-- Searches waited 20 to 123 s in scarce memory, before [long passes left them room](bugs/short-search-waits-for-memory.md). One still waits beside a job that alone leaves none.
+- Searches waited 20 to 123 s in scarce memory, before [long passes left them room](bugs/short-search-waits-for-memory.md). One still waits beside a job that alone leaves none, and beside [endless jobs that have joined a short one](bugs/short-first-job-takes-room-of-search.md).
 - A node with little memory that was the whole second rack once failed a load.
 - A job that is stopped at the memory limit as it resumes, and a divided pass of an outside algorithm that cannot be narrowed, [start from superstep 0](../docs/recovery.md#limits).
 - [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s.

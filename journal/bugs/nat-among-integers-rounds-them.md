@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** About 115 frames gave no wrong value.

@@ -12,4 +12,4 @@
 
 **Cost.** Where a coordinator runs as root in another user's folder and its store has gone, the folder must be given to root first.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** Root was refused through links too. It still succeeds into a missing folder below another user's.

@@ -15,4 +15,4 @@ It still waits for a turn beside a job that leaves no such room even alone, and 
 
 **Cost.** In scarce memory fewer very long jobs share a pass, and two that would just fit side by side take turns.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found that [a short first job undoes it](short-first-job-takes-room-of-search.md), which is open.

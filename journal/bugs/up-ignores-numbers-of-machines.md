@@ -12,4 +12,4 @@
 
 **Cost.** A script that gives a number that the cluster does not have must leave it out.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** It found nothing.

@@ -24,4 +24,4 @@ and one that is dropped because the ring has grown counts as thrown away.
 
 **Cost.** A machine that stays slow is borne for longer: up to 2.3 times what shunning it at once would have cost. A layout that was slow to build, or was replaced because any node joined, adds its time to that.
 
-**Attempt to break it.** None yet.
+**Attempt to break it.** In one independent run the job ended in 53 s, against 46 s with all machines slow.

@@ -33,7 +33,7 @@ impl Membership {
         }
         // Leaving out as many again finds any number of full disks in a few attempts.
         if fault.is_full_disk() && met.len() > 1 {
-            met.extend(self.nearly_full(&others).into_iter().take(met.len()));
+            met.extend(self.nearly_full(&others, met).into_iter().take(met.len()));
         }
         for &id in met.iter().filter(|&&id| id != culprit) {
             let reason = "its disk is nearly full or has lately failed, and work has met several such disks";
@@ -41,16 +41,18 @@ impl Membership {
         }
     }
 
-    /// Those of `nodes` that have far less room than the others could store in, the fullest first.
-    fn nearly_full(&self, nodes: &[NodeId]) -> Vec<NodeId> {
+    /// Those of `nodes` that have far less room than the others could store in, and not much more than one that was `full`. The
+    /// fullest is first.
+    fn nearly_full(&self, nodes: &[NodeId], full: &BTreeSet<NodeId>) -> Vec<NodeId> {
         let with_room = |&id: &NodeId| {
             let node = self.roster.get(id).filter(|node| node.recalled_for.is_empty())?;
             Some((node.free_space.as_ref()?.1.bytes, id))
         };
         let rooms = BTreeSet::from_iter(nodes.iter().filter_map(with_room));
+        let too_little = full.iter().filter_map(with_room).map(|(room, _)| room).max().unwrap_or(0);
         let is_nearly_full = |&&(room, _): &&(u64, NodeId)| {
             let roomy = rooms.iter().filter(|(other, _)| other / AMPLE > room);
-            self.roster.count_machines(roomy.map(|(_, id)| id)) >= self.copies
+            room / 2 <= too_little && self.roster.count_machines(roomy.map(|(_, id)| id)) >= self.copies
         };
         rooms.iter().take_while(is_nearly_full).map(|&(_, id)| id).collect()
     }

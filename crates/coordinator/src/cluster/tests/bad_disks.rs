@@ -61,6 +61,17 @@ fn the_next_attempt_leaves_out_every_disk_that_the_earlier_ones_have_met_and_no_
 }
 
 #[test]
+fn a_small_disk_stays_if_it_has_far_more_room_than_the_full_ones() {
+    let mut rig = Rig::new(8, None);
+    rig.report_room(0..2, 1 << 40);
+    rig.report_room(2..5, 1 << 30);
+    rig.report_room(5..8, 1 << 20);
+    rig.begin_long_load();
+    assert!((0..6).any(|_| !rig.meet_one_of(5..8, FULL)));
+    assert_eq!(rig.cluster.runs.attempts().next().unwrap().group.nodes().len(), 5);
+}
+
+#[test]
 fn a_disk_that_was_full_earlier_is_used_again_if_too_few_others_are_left() {
     let mut rig = Rig::new(3, None);
     rig.begin_long_load();
