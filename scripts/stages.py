@@ -4,6 +4,7 @@ import json
 import os
 import shlex
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -12,6 +13,7 @@ from .runner import CORES, Stage, run_all
 
 # Installing the Python package replaces target/debug/phantom, so stages that run meanwhile use a copy.
 BINARY = Path(".cache/phantom").absolute()
+LOGS = Path(".cache/stages")
 BUILD_TESTS = ["cargo", "test", "--workspace", "--no-run"]
 
 # Short audits: real processes and etcd in network namespaces, under faults and attacks.
@@ -43,7 +45,7 @@ COMPUTING_PACKAGES = {"simulation", "algorithms"}
 
 
 def lints() -> list[Stage]:
-    clippy = "nice cargo clippy --target-dir target/clippy --workspace --all-targets -- -D warnings"
+    clippy = "cargo clippy --target-dir target/clippy --workspace --all-targets -- -D warnings"
     eslint = "eslint --config scripts/eslint.config.cjs crates/server/dashboard"
     return [
         Stage("lint rustfmt", shlex.split("cargo fmt --all --check"), cores=0),
@@ -65,7 +67,7 @@ def builds() -> list[Stage]:
     return [
         Stage("build", ["sh", "-c", build], cores=CORES, then=rust_tests),
         # The Python tests use the package as `pip install .` gives it, but with the quicker build.
-        Stage("install", install, 4, ["build"], {"MATURIN_PEP517_ARGS": "--profile dev"}),
+        Stage("install", install, CORES // 2 + 1, ["build"], {"MATURIN_PEP517_ARGS": "--profile dev"}),
     ]
 
 
@@ -99,19 +101,18 @@ def rust_tests() -> list[Stage]:
         if artifact.get("executable") and artifact["profile"]["test"]:
             package = Path(artifact["manifest_path"]).parent
             stages.append(rust_test(package, artifact["target"], artifact["executable"]))
-    return sorted(stages, key=lambda stage: -stage.cores)
+    return stages
 
 
 def rust_test(package: Path, target: dict[str, str], executable: str) -> Stage:
     is_root = package == Path.cwd()
     name = f"rust {'phantom' if is_root else package.name} {target['kind'][0]} {target['name']}"
     if package.name in COMPUTING_PACKAGES and not is_root:
-        command = ["nice", "-n", "19", *a_process_for_each_test(executable)]
+        command = a_process_for_each_test(executable)
         return Stage(name, command, 0, [], {"RAYON_NUM_THREADS": str(min(CORES, 6))}, str(package))
-    # A test on real processes starts a cluster of its own, so a few at once fill the machine.
-    threads = {"RUST_TEST_THREADS": os.environ.get("RUST_TEST_THREADS", str(CORES // 4 + 2))}
+    # It runs as many tests at once as it has cores. Those on real processes each start a cluster.
     cores = 8 if is_root and target["name"] == "cluster" else 2
-    return Stage(name, [executable], cores, ["install"] if is_root else [], threads, str(package))
+    return Stage(name, [executable], cores, ["install"] if is_root else [], {}, str(package))
 
 
 def a_process_for_each_test(executable: str) -> list[str]:
@@ -129,7 +130,9 @@ def main(words: list[str]) -> int:
     # A build that is used once gains nothing from the incremental caches, which take more disk than all else.
     if "CI" in os.environ:
         os.environ["CARGO_INCREMENTAL"] = "0"
-    return 0 if run_all([*lints(), *builds(), *python_tests(), *audits()], is_wanted) else 1
+    # Either signal then reaches the stages, which have sessions of their own.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    return 0 if run_all([*lints(), *builds(), *python_tests(), *audits()], is_wanted, LOGS) else 1
 
 
 if __name__ == "__main__":

@@ -1,0 +1,41 @@
+"""The runner keeps stages off each other's cores, and keeps what they print."""
+
+import json
+import os
+import sys
+from pathlib import Path
+
+from .runner import CORES, Stage, run_all
+
+SAY_CORES = "import os; print(sorted(os.sched_getaffinity(0)))"
+
+
+def python(code: str) -> list[str]:
+    return [sys.executable, "-c", code]
+
+
+def run(logs: Path, *stages: Stage) -> bool:
+    return run_all(list(stages), lambda _: True, logs)
+
+
+def test_stages_that_start_together_divide_the_cores(tmp_path: Path) -> None:
+    assert run(tmp_path, *(Stage(f"part {number}", python(SAY_CORES)) for number in range(CORES)))
+    used = [core for log in tmp_path.iterdir() for core in json.loads(log.read_text())]
+    assert sorted(used) == sorted(os.sched_getaffinity(0))
+
+
+def test_a_stage_that_books_more_cores_than_there_are_gets_all(tmp_path: Path) -> None:
+    assert run(tmp_path, Stage("wide", python(SAY_CORES), CORES + 1))
+    assert len(json.loads((tmp_path / "wide.log").read_text())) == CORES
+
+
+def test_a_stage_that_books_no_core_yields_to_all_others(tmp_path: Path) -> None:
+    assert run(tmp_path, Stage("idle", python("import os; print(os.sched_getscheduler(0))"), 0))
+    assert int((tmp_path / "idle.log").read_text()) == os.SCHED_IDLE
+
+
+def test_a_failure_is_kept_whole_and_stops_what_needs_it(tmp_path: Path) -> None:
+    failing = Stage("first", python("print('x' * 100_000, flush=True); exit('the cause')"))
+    assert not run(tmp_path, failing, Stage("second", ["true"], after=["first"]))
+    assert (tmp_path / "first.log").read_text() == "x" * 100_000 + "\nthe cause\n"
+    assert not (tmp_path / "second.log").exists()
