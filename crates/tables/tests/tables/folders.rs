@@ -152,9 +152,14 @@ fn a_plan_does_not_grow_with_the_names_in_files_that_differ() {
     let files =
         Files::new(&Vec::from_iter(texts.iter().map(|(name, text)| (name.as_str(), text.as_bytes()))));
     let plan = files.input().plan().unwrap();
-    let sent = serde_json::to_vec(&plan).unwrap();
-    assert!(sent.len() < 200_000, "{}", sent.len());
-    assert_eq!(serde_json::from_slice::<phantom_tables::Plan>(&sent).unwrap(), plan);
+    let sent = serde_json::to_string(&plan).unwrap();
+    assert_eq!(serde_json::from_str::<phantom_tables::Plan>(&sent).unwrap(), plan);
+    assert_eq!(sent.matches(&long).count(), 3, "as a property, as a field of its table, and in its header");
+
+    // Each file has its folder, inode, times and boot id there, whose lengths differ from run to run.
+    let sent = sent.replace(&files.path(""), "");
+    let size = sent.as_bytes().chunk_by(|a, b| a.is_ascii_digit() && b.is_ascii_digit()).count();
+    assert!(size < 157_100, "{size} bytes, with one for each number");
 }
 
 #[test]
