@@ -16,7 +16,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow};
 use bytes::Bytes;
-use phantom_format::graph::{Topology, decode_keys};
+use phantom_format::graph::{Series, Topology, decode_keys};
 use phantom_layout::{Assignment, Census, Layout, Mirroring, estimate};
 use phantom_runtime::{Workers, memory};
 use phantom_storage::{BlobId, Folder, Kind, Store};
@@ -65,7 +65,7 @@ async fn main() -> Result<()> {
     Ok(())
 }
 
-/// The stored keys and topology of each shard. Each is the first piece of one of a snapshot's two objects.
+/// The stored keys and topology of each shard. Each is the first piece of a series.
 async fn read_shards(cluster: &str) -> Result<Vec<[Bytes; 2]>> {
     let mut shards = BTreeMap::<u32, [Bytes; 2]>::new();
     for node in std::fs::read_dir(cluster)? {
@@ -76,7 +76,10 @@ async fn read_shards(cluster: &str) -> Result<Vec<[Bytes; 2]>> {
         let store = Store::open(Arc::new(Folder::open(node.path().join("data"))?), Workers::inline()).await?;
         for holding in store.stock().holdings().filter(|holding| holding.object.kind == Kind::Snapshot) {
             let blob = BlobId { object: holding.object, shard: holding.shard, piece: 0 };
-            shards.entry(blob.shard).or_default()[blob.object.number as usize] = store.get(blob).await?;
+            let is_its_series = |&series: &Series| series as u64 == blob.object.number;
+            if let Some(place) = [Series::Ids, Series::Body].iter().position(is_its_series) {
+                shards.entry(blob.shard).or_default()[place] = store.get(blob).await?;
+            }
         }
     }
     Ok(shards.into_values().collect())
