@@ -15,15 +15,16 @@ def edges(count: int) -> pa.Table:
 
 
 def assert_a_waiting_batch_survives(name: str) -> None:
-    cluster = Cluster(2, "--memory", "1GiB")
+    cluster = Cluster(2, "--memory", "1GiB", "--failure-timeout", "60s")
     coordinator = cluster.coordinator()
     write_deltalake(TABLE, edges(4_000_000))
     batch = cluster.batch({"name": "parts", "algorithm": "cc"})
     cluster.start("submit", "g", batch, "--await-load", "2m", "--key", "night")
-    load = cluster.start("load", "g", "--edges", SCRATCH / name)
-    until("the batch to be accepted", cluster.jobs, 90, step=0.02)
-    write_deltalake(TABLE, edges(10), mode="append")
-    cluster.kill(coordinator)
+    with cluster.holding_up_loads():
+        load = cluster.start("load", "g", "--edges", SCRATCH / name)
+        until("the batch to be accepted", cluster.jobs, 90)
+        write_deltalake(TABLE, edges(10), mode="append")
+        cluster.kill(coordinator)
     cluster.revive(coordinator)
 
     assert load.wait() == 0, "the load has failed"

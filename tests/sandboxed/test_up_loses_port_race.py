@@ -1,32 +1,42 @@
 """`up` starts a cluster on free ports, even if another program holds one of its choice for a moment."""
 
 import json
+import os
+import signal
 import socket
 import subprocess
-from contextlib import suppress
 from pathlib import Path
 
-from .rigs import SCRATCH, Client, require, until, wait_for
+import pytest
+
+from .rigs import SCRATCH, Client, until
+
+RENAMES = "?rename,?renameat,renameat2"
 
 
-def up_after_a_lost_race(folder: Path) -> subprocess.Popen | None:
-    """Takes the coordinator's port between its choice and its use. Gives `None` if it came too late."""
-    up = Client({}).start("up", "--dir", folder, "--nodes", 2, "--threads", 1, stderr=subprocess.PIPE)
-    plan = folder / "cluster.json"
-    log = folder / "logs/coordinator-0.log"
-    until("the choice of ports", plan.exists, step=0)
+@pytest.mark.needs("strace")
+def test_up_succeeds_when_its_port_was_taken_for_a_moment() -> None:
+    plan = SCRATCH / "cluster/cluster.json"
+    log = SCRATCH / "cluster/logs/coordinator-0.log"
+    trace = SCRATCH / "trace"
+    client = Client({})
+    # `up` is stopped as it puts its plan in place, which is between its choice of ports and their use.
+    client.prefix = [
+        "strace",
+        "-Df",
+        "-bexecve",
+        f"-o{trace}",
+        f"-P{plan}",
+        f"-einject={RENAMES}:signal=STOP",
+    ]
+    up = client.start("up", "--dir", plan.parent, "--nodes", 2, "--threads", 1, stderr=subprocess.PIPE)
+    until("the choice of ports", lambda: has(trace, "stopped by SIGSTOP"))
     port = json.loads(plan.read_text())["coordinators"][0]["clients"]
-    with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-        wait_for(lambda: up.poll() is not None or (log.exists() and "in use" in log.read_text()), 30, step=0)
-        return up
-    return None
+    with socket.create_server(("127.0.0.1", port)):
+        os.kill(up.pid, signal.SIGCONT)
+        until("the port to be missed", lambda: up.poll() is not None or has(log, "in use"), 30)
+    assert up.wait() == 0, f"`up` exits with {up.returncode}: {up.communicate()[1][-200:]}"
 
 
-def test_up_succeeds_when_its_port_was_taken_for_a_moment():
-    races = 0
-    for attempt in range(5):
-        if up := up_after_a_lost_race(SCRATCH / f"cluster-{attempt}"):
-            races += 1
-            _, said = up.communicate()
-            assert up.returncode == 0, f"`up` exits with {up.returncode}: {said[-200:]}"
-    require(races, "the coordinator always had the port first")
+def has(file: Path, text: str) -> bool:
+    return file.exists() and text in file.read_text()

@@ -9,7 +9,8 @@ import tempfile
 import threading
 import urllib.error
 import urllib.request
-from contextlib import suppress
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from .waiting import until
@@ -131,6 +132,14 @@ class Cluster(Client):
     def logged(self, text: str) -> int:
         """How often the coordinators have logged this."""
         return sum(log.read_text().count(text) for log in self.folder.glob("logs/coordinator*"))
+
+    @contextmanager
+    def holding_up_loads(self) -> Iterator[None]:
+        """Meanwhile a load on two nodes can begin but not end, since one of them is stopped."""
+        node = self.nodes()[-1]
+        signal_process(node, signal.SIGSTOP)
+        yield
+        signal_process(node, signal.SIGCONT)
 
     def kill(self, process: dict, number=signal.SIGKILL):
         signal_process(process, number)
