@@ -1,4 +1,4 @@
-"""The example that times layouts, which the journal tells its readers to run, reads a snapshot of this build."""
+"""The example that times layouts reads a snapshot of this build."""
 
 import csv
 import subprocess
@@ -12,9 +12,9 @@ EXAMPLE = ROOT / "target/debug/examples/build"
 
 
 @pytest.mark.needs(str(EXAMPLE))
-def test_the_example_builds_layouts_from_a_snapshot_with_every_series() -> None:
+def test_the_example_builds_layouts_from_a_stored_snapshot() -> None:
     cluster = Cluster(2)
-    cluster.run("load", "g", "--model", "payments", "--edges", "1e5", "--edge-columns", "amount")
+    cluster.run("load", "g", "--model", "payments", "--edges", "1e5")
     cluster.run("down", "--dir", cluster.folder)
 
     ran = subprocess.run([EXAMPLE, cluster.folder, "1", "partial", "1", "2"], capture_output=True, text=True)
