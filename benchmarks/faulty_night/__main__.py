@@ -32,6 +32,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--threads", type=int, default=2)
     parser.add_argument("--memory", default="4GiB")
+    parser.add_argument("--groups", help="as for `submit`; by default the scheduler chooses")
     parser.add_argument("--restart-every", type=float, default=30, metavar="SECONDS")
     parser.add_argument("--scratch", type=Path, help="where the nodes' folders go")
     parser.add_argument("--logs", type=Path, help="a folder in which to keep the processes' logs")
@@ -53,6 +54,7 @@ def run(args: argparse.Namespace, name: str, fault: Fault, healthy: Figures) -> 
         fleet = Fleet(args.binary.resolve(), Path(folder), shape, args.nodes, loss)
         try:
             options = [NEVER] if name == UNSAVED else []
+            options += [f"--groups={args.groups}"] if args.groups else []
             figures = night.run(night.Night(fleet, healthy, args.restart_every), graph, options, fault.strike)
             return {"fault": name} | figures
         finally:

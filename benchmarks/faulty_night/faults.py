@@ -8,9 +8,13 @@ from functools import partial
 
 from .fleet import HEAD, RACKS
 from .night import Night
+from .stolen import steal_time
 
 # Spot nodes join after this share of the batch that the others would need alone.
 EARLY = 0.1
+# Longer than the default failure timeout.
+PAUSE_SECONDS = 12
+WANDERING_PAUSE_SECONDS = 0.5
 
 
 @dataclass
@@ -29,6 +33,35 @@ def nothing(night: Night) -> None:
 def lose_machine(night: Night) -> None:
     night.sleep(night.healthy["busiest_at"])
     night.fleet.lose(night.fleet.machines()[1:2])
+
+
+def lose_machine_in_load(night: Night) -> None:
+    night.sleep(night.healthy["load_seconds"] * 0.7)
+    night.fleet.lose(night.fleet.machines()[1:2])
+
+
+def restart_machine(night: Night) -> None:
+    night.sleep(night.healthy["busiest_at"])
+    night.fleet.restart(night.fleet.machines()[1], signal.SIGKILL, after=5)
+
+
+def pause(night: Night, name: str, seconds: float) -> None:
+    night.fleet.send([name], signal.SIGSTOP)
+    night.is_over.wait(seconds)
+    night.fleet.send([name], signal.SIGCONT)
+
+
+def pause_machine(night: Night) -> None:
+    night.sleep(night.healthy["busiest_at"])
+    pause(night, night.fleet.machines()[1], PAUSE_SECONDS)
+
+
+def pause_each_in_turn(night: Night) -> None:
+    """For half of all the time some machine is paused."""
+    for name in itertools.cycle(night.fleet.machines()):
+        if night.is_over.wait(WANDERING_PAUSE_SECONDS):
+            return
+        pause(night, name, WANDERING_PAUSE_SECONDS)
 
 
 def lose_rack(night: Night) -> None:
@@ -69,6 +102,11 @@ def add_and_lose_spot_nodes(night: Night) -> None:
 
 FAULTS = {
     "machine": Fault(lose_machine, 1.15),
+    "machine-in-load": Fault(lose_machine_in_load, 1.15),
+    "restart": Fault(restart_machine, 1.15),
+    "pause": Fault(pause_machine, 1.15),
+    "wandering": Fault(pause_each_in_turn, 2),
+    "stolen": Fault(steal_time, 3),
     "rack": Fault(lose_rack, 1.5),
     "restarts": Fault(restart_machines, 2),
     "rolling": Fault(partial(restart_in_turn, pauses=0), 1.5),

@@ -3,10 +3,12 @@
 import os
 import signal
 import subprocess
+import threading
 import time
+from collections.abc import Iterable
 from pathlib import Path
 
-from ..long_night.cluster import START_SECONDS, Cluster, Shape
+from ..long_night.cluster import START_SECONDS, Cluster, Costs, Shape, core_seconds
 
 RACKS = 4
 HEAD = "head"
@@ -20,19 +22,41 @@ class Fleet(Cluster):
         self.loss = loss
         self.commands: dict[str, tuple[list[str], dict[str, str]]] = {}
         self.running: dict[str, subprocess.Popen[bytes]] = {}
+        self.core_seconds_of_ended = 0.0
+        self.restarting = threading.Lock()
         super().__init__(binary, folder, shape)
 
     def machines(self) -> list[str]:
         return [name for name in self.commands if name != HEAD]
 
-    def lose(self, names: list[str]) -> None:
+    def send(self, names: Iterable[str], number: signal.Signals) -> None:
+        """A process that this ends is not reaped, so its costs can still be read."""
         for name in names:
-            self.running[name].send_signal(self.loss)
+            os.kill(self.running[name].pid, number)
 
-    def restart(self, name: str, how: signal.Signals) -> None:
-        self.running[name].send_signal(how)
-        self.running[name].wait()
-        self._launch(name)
+    def lose(self, names: list[str]) -> None:
+        self.send(names, self.loss)
+
+    def restart(self, name: str, how: signal.Signals, after: float = 0) -> None:
+        process = self.running[name]
+        self.send([name], how)
+        os.waitid(os.P_PID, process.pid, os.WEXITED | os.WNOWAIT)
+        time.sleep(after)
+        with self.restarting:
+            self.core_seconds_of_ended += core_seconds(Path(f"/proc/{process.pid}/stat").read_text())
+            self.processes.remove(process)
+            process.wait()
+            self._launch(name)
+
+    def costs(self) -> Costs:
+        with self.restarting:
+            costs = super().costs()
+            costs.core_seconds += self.core_seconds_of_ended
+        return costs
+
+    def logged(self, text: str) -> int:
+        """How often the coordinator has logged this."""
+        return (self.folder / f"{HEAD}.log").read_text().count(text)
 
     def await_return(self, name: str) -> None:
         """Waits until this process's present life and all other nodes are up, as an operator would."""

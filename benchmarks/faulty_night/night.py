@@ -7,11 +7,15 @@ import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
+from functools import partial
 
 from ..long_night.night import GRAPH, Figures, Job, gigabytes
+from . import stalls
 from .fleet import Fleet
 
 READ_EVERY = 1.0
+# The cluster's reactions that are counted, and the coordinator's words for each.
+REACTIONS = {"epochs": "a new epoch begins", "layouts": "a layout is built", "shunned": "is shunned"}
 
 
 @dataclass
@@ -34,17 +38,23 @@ def run(night: Night, graph: list[str], options: list[str], strike: Callable[[Ni
     fleet = night.fleet
     batch = fleet.folder / "jobs/jobs.jsonl"
     fleet.ask("generate", *graph, "--jobs-only", "--out", batch.parent)
-    with ThreadPoolExecutor(3) as clients:
+    at_rest = {name: fleet.logged(words) for name, words in REACTIONS.items()}
+    with ThreadPoolExecutor(4) as clients:
+        before = fleet.costs()
         start = time.time()
         fault = clients.submit(strike, night)
         reads = clients.submit(read_results, night)
+        load_stall = clients.submit(stalls.longest, partial(stalls.of_loads, fleet), night.is_loaded)
         try:
             wait = clients.submit(fleet.ask, "submit", GRAPH, batch, "--wait", "--await-load=1m", *options)
             fleet.ask("load", GRAPH, *graph)
             loaded = time.time()
             night.is_loaded.set()
+            stall = clients.submit(stalls.longest, partial(stalls.of_jobs, fleet), night.is_over)
             wait.result()
             end = time.time()
+            after = fleet.costs()
+            reactions = {name: fleet.logged(words) - at_rest[name] for name, words in REACTIONS.items()}
         finally:
             night.is_over.set()
             night.is_loaded.set()
@@ -57,6 +67,11 @@ def run(night: Night, graph: list[str], options: list[str], strike: Callable[[Ni
         "seconds": round(end - start, 1),
         "load_seconds": round(loaded - start, 1),
         "batch_seconds": round(end - loaded, 1),
+        "core_seconds": round(after.core_seconds - before.core_seconds),
+        "sent_gb": gigabytes(after.sent_bytes - before.sent_bytes),
+        "load_stall": round(load_stall.result(), 1),
+        "stall": round(stall.result(), 1),
+        **reactions,
         "busiest_at": round(busiest_moment(jobs) - start, 1),
         "resumed_jobs": sum(bool(job["resumed_from"]) for job in jobs),
         "checkpoint_gb": gigabytes(report["checkpoint_bytes"]),

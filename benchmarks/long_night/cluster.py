@@ -76,13 +76,10 @@ class Cluster:
         return json.loads(reply.stdout)
 
     def costs(self) -> Costs:
-        ticks = sum(
-            int(field) for stat in self._read("stat") for field in stat.rsplit(")")[-1].split()[11:13]
-        )
-        tables = self._read("net/dev") if self.shape.is_slow else self._read("net/dev")[:1]
+        tables = self._read("net/dev") if self.shape.is_slow else [Path("/proc/net/dev").read_text()]
         return Costs(
             seconds=time.monotonic(),
-            core_seconds=ticks / os.sysconf("SC_CLK_TCK"),
+            core_seconds=sum(map(core_seconds, self._read("stat"))),
             sent_bytes=sum(
                 int(line.split(":")[1].split()[8]) for it in tables for line in it.splitlines()[2:]
             ),
@@ -100,7 +97,9 @@ class Cluster:
             process.wait()
 
     def _read(self, name: str) -> list[str]:
-        return [Path(f"/proc/{process.pid}/{name}").read_text() for process in self.processes]
+        """Of each process that has it: one that has ended has no network."""
+        paths = [Path(f"/proc/{process.pid}/{name}") for process in self.processes]
+        return [path.read_text() for path in paths if path.exists()]
 
     def _address(self, number: int) -> str:
         return f"10.10.0.{number + 1}" if self.shape.is_slow else "127.0.0.1"
@@ -149,6 +148,11 @@ class Cluster:
             except RuntimeError:
                 continue
         raise RuntimeError(f"the nodes were not all up after {START_SECONDS} s")
+
+
+def core_seconds(stat: str) -> float:
+    """A process's time in user and kernel mode, from the text of its `stat`."""
+    return sum(map(int, stat.rsplit(")")[-1].split()[11:13])) / os.sysconf("SC_CLK_TCK")
 
 
 def _field(text: str, name: str) -> int:
