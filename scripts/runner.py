@@ -69,9 +69,9 @@ class Run:
         return Ending(self.process.wait() == 0, time.monotonic() - self.began, self.log)
 
     def interrupt(self) -> None:
-        """Passes on a Ctrl-C, which reaches no other session."""
+        """A Ctrl-C reaches no other session."""
         with suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGINT)
+            os.killpg(self.process.pid, signal.SIGTERM)
 
 
 def run_all(stages: list[Stage], is_wanted: Callable[[Stage], bool], logs: Path) -> bool:
