@@ -28,6 +28,18 @@ export const moment = (milliseconds) => `${date(milliseconds)}, ${clock(millisec
 /** The start and the end of a text that is too long. */
 export const shortened = (text, most) => (text.length > most ? `${text.slice(0, most - 5)}…${text.slice(-4)}`.toWellFormed() : text);
 
+/** Each text as `shortened` gives it, unless two would then look alike. Those show the part around the first place where they differ. */
+export function distinguished(texts, most) {
+  return texts.map((text) => {
+    const twins = texts.filter((other) => other !== text && shortened(other, most) === shortened(text, most));
+    if (twins.length === 0) return shortened(text, most);
+    const first = Math.min(...twins.map((twin) => [...Array(text.length).keys(), text.length].find((at) => twin[at] !== text[at])));
+    const start = Math.max(first - Math.floor(most / 3), 0);
+    const end = start + most - 2;
+    return `${start > 0 ? "…" : ""}${text.slice(start, end)}${end < text.length ? "…" : ""}`.toWellFormed();
+  });
+}
+
 /** A field of a job or of a load. */
 export function setting(value) {
   if (Array.isArray(value)) return value.map(setting).join(value.some((item) => item instanceof Object) ? "\n\n" : ", ");

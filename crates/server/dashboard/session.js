@@ -94,6 +94,17 @@ export class Session {
     this.draw();
   }
 
+  /** As `choose`, for choices that the page's address holds, so that a link or a step back finds them again. An empty one is dropped. */
+  chooseInAddress(choices) {
+    const { route } = this.visit;
+    for (const [name, value] of Object.entries(choices)) {
+      if (value) route.set(name, value);
+      else route.delete(name);
+    }
+    history.replaceState(null, "", `#${route}`);
+    this.draw();
+  }
+
   /** Sends a command, if the viewer answers yes to the `question`. */
   async command(question, path) {
     if (!confirm(question)) return;

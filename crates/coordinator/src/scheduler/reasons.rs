@@ -72,7 +72,10 @@ impl Scheduler {
             Some((first, _)) => {
                 format!("it waits for its turn, and {first} is first in line for memory")
             }
-            None => format!("it waits for its turn, with {} passes running", view.computing_passes().count()),
+            None => match view.computing_passes().count() {
+                1 => "it waits for its turn, with 1 pass running".into(),
+                passes => format!("it waits for its turn, with {passes} passes running"),
+            },
         }
     }
 }

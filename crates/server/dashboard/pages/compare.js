@@ -2,7 +2,7 @@
 
 import { isOpen, secondsOf, snapshotOf } from "../batches.js";
 import { count, moment, setting, time } from "../format.js";
-import { longTable, runSeconds, searchBox, stateOf } from "../parts/jobs.js";
+import { longTable, runSeconds, searchBox, searched, stateOf } from "../parts/jobs.js";
 import { timeline } from "../parts/timeline.js";
 import { card, choices, dot, empty, failure, figure, h, note, pending } from "../view.js";
 
@@ -38,7 +38,8 @@ function change(before, after) {
 }
 
 function jobByJob(session, pair) {
-  const { order = "rows", search = "" } = session.visit;
+  const { order = "rows" } = session.visit;
+  const search = searched(session);
   // A question never changes, so only the brief lists are fetched again while a batch runs.
   const whole = pair.map(({ id, first_job, last_job }) =>
     session.answer(`questions ${id}`, 0, () => session.api.get(`jobs?after=${first_job - 1}&until=${last_job}`)));

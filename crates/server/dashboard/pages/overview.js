@@ -3,14 +3,14 @@
 import { current, isOpen, largest } from "../batches.js";
 import { plural, sum } from "../format.js";
 import { nodesFigure, troubles } from "../parts/health.js";
-import { jobList } from "../parts/jobs.js";
+import { jobList, searched } from "../parts/jobs.js";
 import { runningLoads } from "../parts/loads.js";
 import { outlook, pace, tally } from "../parts/progress.js";
 import { timeline } from "../parts/timeline.js";
 import { button, h } from "../view.js";
 
 export function overviewPage(session) {
-  const { known, problem, visit: { showsEarlier = false, search } } = session;
+  const { known, problem, visit: { showsEarlier = false } } = session;
   const latest = current(known.batches);
   const batches = showsEarlier ? known.batches : latest;
   const ofLatest = session.jobsOf("latest", latest);
@@ -23,7 +23,7 @@ export function overviewPage(session) {
     h("h1.unseen", {}, "Overview"),
     h(".figures.led", {}, tally(batches), outlook(latest, jobs, known, !problem), pace(latest, main, jobs, known.at), nodesFigure(known.status)),
     runningLoads(session),
-    jobList(session, showsEarlier || search ? session.jobsOf("all", known.batches) : ofLatest, toggle),
+    jobList(session, showsEarlier || searched(session) ? session.jobsOf("all", known.batches) : ofLatest, toggle),
     main && timeline(session, main),
     troubles(known, session.user),
   ];

@@ -17,23 +17,33 @@ export const runSeconds = (job, now) => Math.max((job.ended_at ?? now) - job.sta
 export const cancelButton = (session, job) =>
   isOpen(job) && button("Cancel", () => session.command(`Cancel job ${job.id}, ${job.name}?`, `jobs/${job.id}/cancel`), { "data-cancel": job.id });
 
-export const searchBox = (session, hint) =>
-  h("input", { id: "search", type: "search", placeholder: hint, "aria-label": hint, on: { input: ({ target }) => session.choose({ search: target.value.trim().toLowerCase() }) } });
+/** What has been typed in the search box, in lower case. */
+export const searched = ({ visit }) => (visit.route.get("search") ?? "").trim().toLowerCase();
+
+export function searchBox(session, hint) {
+  const input = ({ target }) => session.chooseInAddress({ search: target.value });
+  return h("input", { id: "search", type: "search", value: session.visit.route.get("search") ?? "", placeholder: hint, "aria-label": hint, on: { input } });
+}
 
 /** A table of the first of many `items`, and a button for more. */
 export function longTable(session, name, columns, items, row) {
   const { most = ROWS_AT_ONCE } = session.visit;
-  const more = items.length > most && h("tr", { "data-key": "more" },
-    h("td", { colspan: columns.length }, button(`Show more of the other ${count(items.length - most)}`, () => session.choose({ most: most + ROWS_AT_ONCE }))));
-  return table(name, columns, [items.slice(0, most).map(row), more]);
+  const showMore = () => session.choose({ most: most + ROWS_AT_ONCE });
+  return [
+    table(name, columns, items.slice(0, most).map(row)),
+    items.length > most && h("p", { "data-key": "more" }, button(`Show more of the other ${count(items.length - most)}`, showMore)),
+  ];
 }
 
 /** `jobs` is an answer of the session's. */
 export function jobList(session, { value: jobs, error }, ...below) {
-  const { state = "all", search = "" } = session.visit;
+  const state = session.visit.route.get("state") ?? "all";
+  const search = searched(session);
   const matches = (job) => search.replace(/^#/, "") === `${job.id}` || `${job.name} ${job.user ?? ""} ${job.algorithm}`.toLowerCase().includes(search);
   const byState = Map.groupBy((jobs ?? []).filter(matches), stateOf);
-  const offered = STATES.filter((it) => it === state || byState.has(it)).map((it) => [it, [it, h("small", {}, count(byState.get(it)?.length ?? 0))]]);
+  byState.set("resumed", [...byState.values()].flat().filter((job) => job.resumed_from.length > 0));
+  const countOf = (it) => byState.get(it)?.length ?? 0;
+  const offered = [...STATES, "resumed"].filter((it) => it === state || countOf(it) > 0).map((it) => [it, [it, h("small", {}, count(countOf(it)))]]);
   // What waits is in the order of its arrival, and of what has ended the latest batch comes first.
   const ordered = (it) => (byState.get(it) ?? []).toSorted((a, b) => (isOpen(a) ? 0 : b.batch - a.batch) || a.id - b.id);
   const shown = (state === "all" ? STATES : [state]).flatMap(ordered);
@@ -44,7 +54,7 @@ export function jobList(session, { value: jobs, error }, ...below) {
     if (shown.length === 0) return empty("No job matches", "A search looks at ids, names, users and algorithms.");
     return longTable(session, "Jobs", columns, shown, (job) => row(session, job));
   };
-  const filters = [choices("State", [["all", "all"], ...offered], state, (state) => session.choose({ state })), searchBox(session, "Search by id, name or user")];
+  const filters = [choices("State", [["all", "all"], ...offered], state, (state) => session.chooseInAddress({ state })), searchBox(session, "Search by id, name or user")];
   return card("jobs", "Jobs", filters, error && !session.problem && failure(error), content(), below);
 }
 

@@ -1,6 +1,6 @@
 // Draws the steps of a path in rows that wind back and forth, and those of a ring round an ellipse.
 
-import { plural, readable, shortened } from "../format.js";
+import { distinguished, plural, readable, shortened } from "../format.js";
 import { svg } from "../view.js";
 
 /** In the picture's units, which are about pixels: half the width and the height of a vertex, and the distance between rows. */
@@ -13,11 +13,12 @@ export function picture(steps, chosen, isRing, isCut, direction) {
   const isNarrow = matchMedia("(max-width: 700px)").matches;
   const width = isNarrow ? 350 : 760;
   const { height, places } = isRing ? (isNarrow ? inTwoColumns : inEllipse)(ids.length, width) : inRows(ids.length, width, isNarrow ? 2 : 4);
+  const names = distinguished(ids.map(String), LONGEST_ID);
   const vertex = (id, i) =>
     svg(`g.vertex${i === 0 && !isCut ? ".source" : ""}${`${id}` === chosen ? ".chosen" : ""}`, { transform: `translate(${places[i].x} ${places[i].y})` },
       svg("title", {}, `${id}`),
       svg("rect", { x: -HALF_WIDTH, y: -HALF_HEIGHT, width: 2 * HALF_WIDTH, height: 2 * HALF_HEIGHT, rx: HALF_HEIGHT }),
-      svg("text", {}, shortened(`${id}`, LONGEST_ID)));
+      svg("text", {}, names[i]));
   // The two steps of the shortest ring would lie on each other.
   const bend = isRing && ids.length === 2 ? 80 : 0;
   const head = svg("marker", { id: "head", viewBox: "0 0 10 10", refX: 9, refY: 5, markerWidth: 6, markerHeight: 6, orient: "auto-start-reverse" },

@@ -10,7 +10,8 @@ const MOST_ROWS_UNASKED = 20_000_000;
 
 export function result(session, job) {
   const { api, known, visit } = session;
-  const { top = 10, wanted = "", added = [], isAsked = job.rows <= MOST_ROWS_UNASKED } = visit;
+  const { top = 10, added = [], isAsked = job.rows <= MOST_ROWS_UNASKED } = visit;
+  const wanted = visit.route.get("id") ?? "";
   const warning = job.converged === false && h("p.warning", {}, "It did not reach its tolerance within its iterations.");
   if (job.rows === 0) {
     return card("result", "Result", downloads(session, job),
@@ -26,13 +27,17 @@ export function result(session, job) {
   const to = visit.route.get("to") ?? rows?.columns[0].values[parents?.values.findLastIndex((parent) => parent !== null)]?.toString();
   const traceLink = (id, row) => {
     const label = job.algorithm === "cycles" ? "Draw ring" : parents.values[row] !== null && "Draw path";
-    return label && h("a", { href: `#${new URLSearchParams({ job: job.id, to: id })}`, "aria-current": `${id}` === to ? "true" : null }, label);
+    return label && h("a", { href: `#${new URLSearchParams({ job: job.id, ...(wanted && { id: wanted }), to: id })}`, "aria-current": `${id}` === to ? "true" : null }, label);
   };
   const content = () => {
     if (!isShown) return button("Show top rows", () => session.choose({ isAsked: true }), { id: "show-rows" });
     if (!rows) return error ? failure(error) : pending("The nodes are picking its rows");
     if (rows.columns[0].values.length === 0) return empty(`${wanted} has no row in this result`);
     return rowsTable(rows.columns, (parents || job.algorithm === "cycles") && traceLink);
+  };
+  const showTop = (top) => {
+    Object.assign(visit, { top, isAsked: true });
+    session.chooseInAddress({ id: "" });
   };
   const graph = known.graphs.find(({ name, loaded_at }) => name === job.graph && loaded_at === job.snapshot?.loaded_at);
   return [
@@ -41,8 +46,8 @@ export function result(session, job) {
       warning,
       visit.downloadError && failure(visit.downloadError),
       h(".controls", {},
-        choices("Rows", [10, 100, 1000].map((most) => [most, `top ${count(most)}`]), !wanted && top, (top) => session.choose({ top, wanted: "", isAsked: true })),
-        h("form", { on: { submit: ({ target }) => session.choose({ wanted: target.vertex.value }) } },
+        choices("Rows", [10, 100, 1000].map((most) => [most, `top ${count(most)}`]), !wanted && top, showTop),
+        h("form", { on: { submit: ({ target }) => session.chooseInAddress({ id: target.vertex.value, to: "" }) } },
           h("input", { name: "vertex", type: "search", value: wanted, placeholder: "Look up an id", "aria-label": "Look up an id", autocomplete: "off" })),
         columnPicker(session, graph?.columns ?? [], added)),
       content(),

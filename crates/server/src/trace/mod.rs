@@ -144,10 +144,11 @@ impl<'a> Tracer<'a> {
     /// The snapshot that the job ran on, and no later one of its name.
     async fn snapshot(&self) -> Result<Graph> {
         self.service.graph_of_job(self.job.id, self.user).await?.ok_or_else(|| {
-            ErrorKind::NotFound.because(
-                "the snapshot that the job ran on has been removed, and its rows with it, or you have no grant of it; \
-                 run the job again on a snapshot that you may use",
-            )
+            let or_closed = if self.user.is_some() { ", or you have no grant of it" } else { "" };
+            ErrorKind::NotFound.because(format!(
+                "the snapshot that the job ran on has been removed, and its rows with it{or_closed}; \
+                 run the job again on a snapshot that you may use"
+            ))
         })
     }
 
