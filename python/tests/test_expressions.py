@@ -2,6 +2,7 @@
 
 import json
 import random
+import re
 import subprocess
 from decimal import Decimal
 from pathlib import Path
@@ -23,9 +24,11 @@ def connect() -> duckdb.DuckDBPyConnection:
 def check_filters(
     cluster: phantom.Cluster, name: str, folder: Path, vertices: pa.Table, filters: list[str]
 ) -> None:
+    """Only DuckDB is given the words of a filter that are in «marks»."""
     pq.write_table(vertices, folder / "vertices.parquet")
     (folder / "edges.csv").write_text("src,dst\n0,1\n")
-    jobs = [{"name": f"j{number}", "algorithm": "cc", "where": text} for number, text in enumerate(filters)]
+    ours = (re.sub("«.*?»", "", text) for text in filters)
+    jobs = [{"name": f"j{number}", "algorithm": "cc", "where": text} for number, text in enumerate(ours)]
     (folder / "jobs.jsonl").write_text("\n".join(map(json.dumps, jobs)))
 
     def run(*words: str) -> None:
@@ -36,8 +39,10 @@ def check_filters(
     run("submit", name, "jobs.jsonl", "--out", "out")
     peer = connect()
     peer.sql(f"CREATE TABLE accounts AS FROM '{folder}/vertices.parquet'")
-    for job in jobs:
-        expected = peer.sql(f"SELECT id FROM accounts WHERE {job['where']} ORDER BY id").fetchall()
+    for job, text in zip(jobs, filters, strict=True):
+        expected = peer.sql(
+            f"SELECT id FROM accounts WHERE {re.sub('[«»]', '', text)} ORDER BY id"
+        ).fetchall()
         kept = pq.read_table(folder / "out" / job["name"] / "result.parquet")["id"].to_pylist()
         assert sorted(kept) == [row[0] for row in expected], job["where"]
     run("verify", "jobs.jsonl", *tables, "--results", "out")

@@ -1,11 +1,11 @@
 //! The values of an expression in some rows, and arithmetic on them.
 //!
 //! Types are DuckDB's. An integer widens to a decimal, that to a 32-bit float, and that to a double, and the result has
-//! the wider type of its operands. A boolean counts as 1 or 0. Division gives a float, or NULL if it is by zero.
+//! the wider type of its operands. A boolean counts as 1 or 0. Division gives a float. By zero it gives NULL, as `%` does.
 //!
 //! An overflow is no error here. Its row is marked, and only whoever needs that row fails.
 
-use arrow_array::{Array, BooleanArray, Float64Array, Int64Array, LargeBinaryArray};
+use arrow_array::{Array, Float64Array, Int64Array, LargeBinaryArray};
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use phantom_format::columns::{Column, Field, Kind, Value, decimal, time};
 
@@ -74,6 +74,10 @@ impl Type {
         self <= Self::Float
     }
 
+    pub fn is_time(self) -> bool {
+        matches!(self, Self::Date | Self::Timestamp)
+    }
+
     pub fn is_string(self) -> bool {
         self >= Self::Text
     }
@@ -116,6 +120,7 @@ impl Computed {
             Literal::Float(nearest, _, Some(plain)) => exact(plain, *nearest),
             Literal::Float(float, ..) => floats(Type::Float, *float),
             Literal::Text(text) => Self::new(Type::Text, Column::texts(vec![text; rows])),
+            Literal::Date(day) => Self::new(Type::Date, Column::Date(vec![*day; rows].into())),
             Literal::Time(micros) => {
                 Self::new(Type::Timestamp, Column::Timestamp(vec![micros.floor as i64; rows].into()))
             }
@@ -169,32 +174,39 @@ impl Computed {
             wider => wider,
         };
         let mut nulls = NullBuffer::union(left.nulls(), right.nulls());
+        if matches!(sign, Sign::Over | Sign::Remainder) {
+            let divisors =
+                right.clone().widened(if of_type == Type::Float32 { of_type } else { Type::Float });
+            let divisors = divisors.float_values();
+            let is_defined = BooleanBuffer::collect_bool(divisors.len(), |row| divisors[row] != 0.0);
+            nulls = NullBuffer::union(nulls.as_ref(), Some(&is_defined.into()));
+        }
         let inherited = union(left.overflowed.as_ref(), right.overflowed.as_ref());
         let result = match of_type {
             Type::Int => match sign {
                 Sign::Plus => left.ints_with(&right, nulls, i64::overflowing_add),
                 Sign::Minus => left.ints_with(&right, nulls, i64::overflowing_sub),
+                Sign::Remainder => {
+                    left.ints_with(&right, nulls, |a, b| (a.checked_rem(b).unwrap_or(0), false))
+                }
                 _ => left.ints_with(&right, nulls, i64::overflowing_mul),
             },
             Type::Decimal => Self::decimals(nulls, left.column.len(), |row| match sign {
                 Sign::Plus => left.fixed(row)?.plus(right.fixed(row)?),
                 Sign::Minus => left.fixed(row)?.plus(right.fixed(row)?.negated()?),
+                Sign::Remainder => left.fixed(row)?.remainder(right.fixed(row)?),
                 _ => left.fixed(row)?.times(right.fixed(row)?),
             }),
             _ => {
                 let (left, right) = (left.widened(of_type), right.widened(of_type));
-                let divisors = right.float_values();
-                let pairs = left.float_values().iter().zip(divisors);
+                let pairs = left.float_values().iter().zip(right.float_values());
                 let values: Vec<f64> = match sign {
                     Sign::Plus => pairs.map(|(a, b)| a + b).collect(),
                     Sign::Minus => pairs.map(|(a, b)| a - b).collect(),
                     Sign::Times => pairs.map(|(a, b)| a * b).collect(),
-                    Sign::Over => {
-                        let is_defined =
-                            BooleanBuffer::collect_bool(divisors.len(), |row| divisors[row] != 0.0);
-                        nulls = NullBuffer::union(nulls.as_ref(), Some(&is_defined.into()));
-                        pairs.map(|(a, b)| a / b).collect()
-                    }
+                    Sign::Over => pairs.map(|(a, b)| a / b).collect(),
+                    Sign::Remainder => pairs.map(|(a, b)| a % b).collect(),
+                    Sign::Interval(_) => unreachable!("only a time is moved"),
                 };
                 Self::floats(of_type, Float64Array::new(values.into(), nulls))
             }
@@ -218,24 +230,6 @@ impl Computed {
                 .collect(),
         };
         number.apply(Sign::Times, Self::new(Type::Int, Column::ints(signs)))
-    }
-
-    /// These values, and the `other` ones where they are NULL. Both have the same type.
-    pub fn or_else(self, other: Self) -> Self {
-        let Some(nulls) = self.nulls() else { return self };
-        let has_own = union(Some(nulls.inner()), self.overflowed.as_ref()).expect("one is given");
-        let needed = other.overflowed.as_ref().map(|overflowed| overflowed & &!&has_own);
-        let has_own = BooleanArray::new(has_own, None);
-        let pick = |own: &Column, other: &Column| {
-            let picked = arrow_select::zip::zip(&has_own, &own.as_array(), &other.as_array());
-            Column::from_array(own.kind(), &picked.expect("both have the same kind and rows"))
-        };
-        Self {
-            of_type: self.of_type,
-            column: pick(&self.column, &other.column),
-            digits: self.digits.as_ref().zip(other.digits.as_ref()).map(|(own, other)| pick(own, other)),
-            overflowed: union(self.overflowed.as_ref(), needed.and_then(if_any).as_ref()),
-        }
     }
 
     pub fn nulls(&self) -> Option<&NullBuffer> {

@@ -32,4 +32,5 @@ impl Error {
     }
 }
 
-pub(super) const LANGUAGE: &str = "an expression is made of columns, literals, + - * /, abs, coalesce, comparisons, AND, OR, NOT, IN, BETWEEN and IS";
+pub(super) const LANGUAGE: &str = "an expression is made of columns, literals, + - * / %, INTERVAL, comparisons, AND, OR, NOT, IN, \
+    BETWEEN, IS, CASE, abs, ln, exp, sqrt, coalesce, least, greatest and starts_with";

@@ -6,18 +6,19 @@
 use std::cell::RefCell;
 
 use arrow_arith::boolean::{is_null, not};
-use arrow_array::{Array, ArrayAccessor, ArrowPrimitiveType, BooleanArray, PrimitiveArray, UInt64Array};
+use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
 use arrow_buffer::{BooleanBuffer, BooleanBufferBuilder};
 use phantom_format::columns::{Column, Value, decimal};
 
 use super::bind::Test;
+use super::comparison::compare_columns;
 use super::computed::{Computed, Type};
 use super::decimals::Numbers;
 use super::error::Error;
 use super::formula::Rows;
 use super::members::{self, Members};
 use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
-use super::scalar::{Operator, Scalar};
+use super::scalar::Operator;
 use super::text_dates::{self, Dates};
 use super::text_numbers::Sizes;
 use super::{padding, uuids};
@@ -258,66 +259,6 @@ fn compare_strings(column: &Column, operator: Operator, text: &[u8]) -> BooleanA
     }
     let equal = equals_any(column, std::iter::once(text));
     if operator.equal { equal } else { not(&equal).expect(SAME_LENGTH) }
-}
-
-fn compare_columns(
-    name: &str,
-    left: &Column,
-    operator: Operator,
-    right: &Column,
-) -> Result<BooleanArray, Error> {
-    match (left, right) {
-        (Column::Int(a), Column::Int(b)) => return Ok(compare_alike(a, operator, b)),
-        (Column::Date(a), Column::Date(b)) => return Ok(compare_alike(a, operator, b)),
-        (Column::Timestamp(a), Column::Timestamp(b)) => return Ok(compare_alike(a, operator, b)),
-        (Column::Float(a), Column::Float(b))
-            if !a.values().iter().chain(b.values()).any(|it| it.is_nan()) =>
-        {
-            return Ok(compare_alike(a, operator, b));
-        }
-        _ => {}
-    }
-    let outcome = |row| {
-        let (Some(a), Some(b)) = (Scalar::of_row(left, row), Scalar::of_row(right, row)) else {
-            return Ok(None);
-        };
-        if let (Scalar::String(a), Scalar::String(b)) = (a, b)
-            && a != b
-        {
-            check_spellings(name, a, operator, b)?;
-        }
-        Ok(Some(operator.accepts(a.order(b))))
-    };
-    (0..left.len()).map(outcome).collect()
-}
-
-/// Compares numbers of one type, of which none is a NaN.
-fn compare_alike<T: ArrowPrimitiveType>(
-    a: &PrimitiveArray<T>,
-    operator: Operator,
-    b: &PrimitiveArray<T>,
-) -> BooleanArray {
-    let Operator { less, equal, greater } = operator;
-    BooleanArray::from_binary(a, b, |a, b| less & (a < b) | equal & (a == b) | greater & (a > b))
-}
-
-/// Checks that two strings which differ do not spell dates, numbers or UUIDs that would compare otherwise than their letters do.
-fn check_spellings(name: &str, a: &[u8], operator: Operator, b: &[u8]) -> Result<(), Error> {
-    if [a, b].into_iter().all(|text| text_dates::looks_like_date(text) || text_dates::is_month(text)) {
-        return match operator.orders() {
-            true => text_dates::check(name, a, operator, b, text_dates::instant(b)),
-            false => Dates::among([b]).check_absent(name, a),
-        };
-    }
-    if operator.orders()
-        && let Some(sizes) = Sizes::of(b)
-    {
-        sizes.check(name, a, operator, b)?;
-    }
-    match [(a, b), (b, a)].into_iter().find(|(one, other)| uuids::is_respelled(one, other)) {
-        Some((usual, _)) => Err(uuids::misspelled(name, usual)),
-        None => Ok(()),
-    }
 }
 
 fn is_in(column: &Column, members: &Members) -> BooleanArray {

@@ -35,7 +35,34 @@ pub enum Function {
     Arithmetic(Vec<Sign>),
     Negate,
     Abs,
+    Ln,
+    Exp,
+    Sqrt,
     Coalesce,
+    Least,
+    Greatest,
+    /// Its parts are each condition and then its value, and last the value for all other rows.
+    Case,
+    StartsWith,
+}
+
+/// The functions that are called by name, each with its number of arguments, unless it takes any.
+pub const FUNCTIONS: [(&str, Function, Option<usize>); 8] = [
+    ("abs", Function::Abs, Some(1)),
+    ("ln", Function::Ln, Some(1)),
+    ("exp", Function::Exp, Some(1)),
+    ("sqrt", Function::Sqrt, Some(1)),
+    ("coalesce", Function::Coalesce, None),
+    ("least", Function::Least, None),
+    ("greatest", Function::Greatest, None),
+    ("starts_with", Function::StartsWith, Some(2)),
+];
+
+impl Function {
+    /// Whether the part at this place among so many is a condition of a `CASE`.
+    pub fn has_condition_at(&self, place: usize, parts: usize) -> bool {
+        matches!(self, Self::Case) && place.is_multiple_of(2) && place + 1 < parts
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -44,6 +71,9 @@ pub enum Sign {
     Minus,
     Times,
     Over,
+    Remainder,
+    /// Adds so many microseconds, which may be negative, for each one that the next part counts.
+    Interval(i64),
 }
 
 impl Expression {

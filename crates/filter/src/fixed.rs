@@ -65,9 +65,18 @@ impl Fixed {
     }
 
     pub fn plus(self, other: Self) -> Option<Self> {
+        self.at_one_scale(other, i128::checked_add)
+    }
+
+    /// It has the sign of `self`.
+    pub fn remainder(self, other: Self) -> Option<Self> {
+        self.at_one_scale(other, i128::checked_rem)
+    }
+
+    fn at_one_scale(self, other: Self, apply: impl Fn(i128, i128) -> Option<i128>) -> Option<Self> {
         let scale = self.scale.max(other.scale);
         let aligned = |it: Self| it.units.checked_mul(10i128.checked_pow(scale - it.scale)?);
-        Some(Self { units: aligned(self)?.checked_add(aligned(other)?)?, scale })
+        Some(Self { units: apply(aligned(self)?, aligned(other)?)?, scale })
     }
 
     pub fn times(self, other: Self) -> Option<Self> {

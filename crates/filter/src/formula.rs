@@ -9,6 +9,7 @@ use crate::computed::{Computed, Type};
 use crate::error::Error;
 use crate::exact::Exact;
 use crate::expression::{Expression, Function, Operation};
+use crate::functions::call;
 use crate::operand::{Literal, Operand, field_named};
 use crate::padding;
 
@@ -49,10 +50,19 @@ impl<T> Formula<T> {
                 (of_type, Step::Column(name.clone(), of_type))
             }
             Expression::Operation(Operation::Compute(function), parts) => {
-                let parts = parts.iter().map(|part| Self::bind(part, fields, bind_condition));
-                let mut parts = parts.collect::<Result<Vec<_>, _>>()?;
-                if matches!(function, Function::Coalesce) {
-                    Self::agree(&mut parts)?;
+                let count = parts.len();
+                let is_condition = |place| function.has_condition_at(place, count);
+                let bind_part = |(place, part): (usize, &Expression)| match is_condition(place) {
+                    true => {
+                        let is_true = Expression::Operation(Operation::Is(Some(true)), vec![part.clone()]);
+                        Self::bind(&is_true, fields, bind_condition)
+                    }
+                    false => Self::bind(part, fields, bind_condition),
+                };
+                let mut parts = parts.iter().enumerate().map(bind_part).collect::<Result<Vec<_>, _>>()?;
+                if count > 1 && !matches!(function, Function::Arithmetic(_)) {
+                    let values = parts.iter_mut().enumerate().filter(|&(place, _)| !is_condition(place));
+                    Self::agree(values.map(|(_, value)| value).collect())?;
                 }
                 if matches!(function, Function::Arithmetic(_)) {
                     parts.iter().try_for_each(|part| part.refuse_unknown_type(fields))?;
@@ -107,20 +117,17 @@ impl<T> Formula<T> {
         Self { of_type: Computed::of_literal(&literal, 0).of_type, step: Step::Literal(literal) }
     }
 
-    /// Gives the parts of a `coalesce` one type.
-    fn agree(parts: &mut [Self]) -> Result<(), Error> {
-        let is_time = |of_type| matches!(of_type, Type::Date | Type::Timestamp);
-        let has_time = parts.iter().any(|part| is_time(part.of_type));
-        for part in parts.iter_mut() {
-            match &part.step {
-                Step::Literal(Literal::Text(text)) if has_time && let Some(time) = Exact::of_time(text) => {
-                    *part = Self::literal(Literal::Time(time));
-                }
-                // It is copied for each row.
-                Step::Literal(Literal::Text(text)) if text.len() > LONGEST_TEXT => {
-                    return Err(Error(format!("a string in coalesce may have {LONGEST_TEXT} bytes")));
-                }
-                _ => {}
+    /// Gives the `parts` of a function that chooses among them or compares them one type.
+    fn agree(mut parts: Vec<&mut Self>) -> Result<(), Error> {
+        let finest_time = parts.iter().map(|part| part.of_type).filter(|it| it.is_time()).max();
+        for part in &mut parts {
+            let Step::Literal(Literal::Text(text)) = &part.step else { continue };
+            if let Some(date) = Literal::date(text).filter(|_| finest_time == Some(Type::Date)) {
+                **part = Self::literal(date);
+            } else if let Some(time) = Exact::of_time(text).filter(|_| finest_time.is_some()) {
+                **part = Self::literal(Literal::Time(time));
+            } else if text.len() > LONGEST_TEXT {
+                return Err(Error(format!("a string in a function or a CASE may have {LONGEST_TEXT} bytes")));
             }
         }
         let widest = parts.iter().map(|part| part.of_type).max().expect("a function has parts");
@@ -128,7 +135,7 @@ impl<T> Formula<T> {
         for part in parts {
             if part.of_type != Type::Null && family(part.of_type) != family(widest) {
                 let [one, other]: [Kind; 2] = [part.of_type, widest].map(Type::kind);
-                return Err(Error(format!("coalesce cannot choose between {one} and {other}")));
+                return Err(Error(format!("a function or a CASE cannot choose between {one} and {other}")));
             }
             part.of_type = widest;
         }
@@ -136,20 +143,5 @@ impl<T> Formula<T> {
     }
 }
 
+/// A literal is copied for each row.
 const LONGEST_TEXT: usize = 256;
-
-/// Folds the parts one at a time, so that only two are held however many there are.
-fn call(
-    function: &Function,
-    mut parts: impl Iterator<Item = Result<Computed, Error>>,
-) -> Result<Computed, Error> {
-    let first = parts.next().expect("a function has parts")?;
-    match function {
-        Function::Arithmetic(signs) => {
-            signs.iter().zip(parts).try_fold(first.number()?, |all, (&sign, part)| all.apply(sign, part?))
-        }
-        Function::Negate => first.negated(),
-        Function::Abs => first.abs(),
-        Function::Coalesce => parts.try_fold(first, |all, part| Ok(all.or_else(part?))),
-    }
-}

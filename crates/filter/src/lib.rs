@@ -1,14 +1,14 @@
 //! SQL expressions over columns: a job's `where`, a load's `--edge-where`, and what aggregates add up.
 //!
-//! The language is `+ - * /`, `abs`, `coalesce`, comparisons, `AND`, `OR`, `NOT`, `IN`, `BETWEEN`,
+//! The language is `+ - * / %`, intervals, some functions, `CASE`, comparisons, `AND`, `OR`, `NOT`, `IN`, `BETWEEN`,
 //! `IS [NOT] NULL | TRUE | FALSE` and boolean columns, under SQL's three-valued logic: a row is selected only where the
 //! filter is true.
 //! Integers, `decimals` and floats compare exactly, text compares by bytes, and NaN is above every number, as in
 //! PostgreSQL, DuckDB and Spark. A quoted ISO 8601 string compares with a date or a timestamp.
 //!
-//! Text becomes an `expression` through `tokens`, `operand` and `parse`. For a [`Filter`], `bind` checks that against a
+//! Text becomes an `expression` through `tokens`, `operand`, `intervals` and `parse`. For a [`Filter`], `bind` checks that against a
 //! table's fields and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`,
-//! `exact`, `members`), and all arithmetic is a `formula` for one more column (`computed`, `fixed`). `evaluate` finds its
+//! `exact`, `members`), and all arithmetic is a `formula` for one more column (`functions`, on `computed` values, `times` and `choices`). `evaluate` finds its
 //! `outcomes` on Arrow arrays, and `text_dates`, `text_numbers` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
 //! expression whose value is wanted, perhaps from both ends of an edge.
 //!
@@ -22,6 +22,8 @@
 //! ```
 
 mod bind;
+mod choices;
+mod comparison;
 mod computed;
 mod decimals;
 mod error;
@@ -30,6 +32,8 @@ mod exact;
 mod expression;
 mod fixed;
 mod formula;
+mod functions;
+mod intervals;
 mod members;
 mod names;
 mod operand;
@@ -43,6 +47,7 @@ mod scalar;
 mod terms;
 mod text_dates;
 mod text_numbers;
+mod times;
 mod tokens;
 mod uuids;
 

@@ -30,11 +30,20 @@ pub enum Literal {
     /// its plain form unless it has an exponent.
     Float(f64, Option<Exact>, Option<String>),
     Text(String),
+    /// Days since 1970.
+    Date(i32),
     /// Microseconds since 1970.
     Time(Exact),
 }
 
 impl Literal {
+    /// The date that a `text` spells, unless it has a time of day.
+    pub fn date(text: &str) -> Option<Self> {
+        let midnight =
+            Exact::of_time(text.split([' ', 'T']).next()?).filter(|&it| Exact::of_time(text) == Some(it))?;
+        (midnight.floor / i128::from(time::DAY)).try_into().ok().map(Self::Date)
+    }
+
     /// Whether it is a number such as `1e-1`, which is a double.
     pub fn has_exponent(&self) -> bool {
         matches!(self, Self::Float(_, _, None))
@@ -48,6 +57,7 @@ impl Literal {
             Self::Int(_) => Some(Kind::Int),
             Self::Float(..) => Some(Kind::Float),
             Self::Text(_) => Some(Kind::Text),
+            Self::Date(_) => Some(Kind::Date),
             Self::Time(_) => Some(Kind::Timestamp),
         }
     }
@@ -108,15 +118,17 @@ impl Operand {
                     let not_a_time = || Error(format!("'{text:.60}' is not an ISO 8601 date or time"));
                     let micros = Exact::of_time(text).ok_or_else(not_a_time)?;
                     // Other dialects of SQL drop the time.
-                    if here.is("DATE")
-                        && text.split([' ', 'T']).next().and_then(Exact::of_time).as_ref() != Some(&micros)
-                    {
-                        return Err(Error(format!(
+                    let has_clock = || {
+                        Error(format!(
                             "DATE '{text:.60}' has a time of day; leave it out, or write TIMESTAMP"
-                        )));
-                    }
+                        ))
+                    };
+                    let literal = match here.is("DATE") {
+                        true => Literal::date(text).ok_or_else(has_clock)?,
+                        false => Literal::Time(micros),
+                    };
                     tokens.advance()?;
-                    Literal::Time(micros)
+                    literal
                 }
                 _ => return parse_column(name, tokens),
             },
@@ -220,6 +232,7 @@ impl fmt::Display for Operand {
             Self::Literal(Literal::Int(value)) => value.fmt(f),
             Self::Literal(Literal::Float(value, ..)) => value.fmt(f),
             Self::Literal(Literal::Text(text)) => write!(f, "'{text:.60}'"),
+            Self::Literal(Literal::Date(day)) => write!(f, "'{}'", time::format_date((*day).into())),
             Self::Literal(Literal::Time(micros)) => {
                 write!(f, "'{}'", time::format_timestamp(micros.floor as i64))
             }

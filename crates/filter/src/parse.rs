@@ -6,21 +6,26 @@
 //! negation    = NOT negation | test
 //! test        = comparison { IS [NOT] (NULL | TRUE | FALSE) | NOT NULL }
 //! comparison  = sum [ operator sum | [NOT] IN list | [NOT] BETWEEN sum AND sum ]
-//! sum         = product { ("+" | "-") product }
-//! product     = signed { ("*" | "/") signed }
+//! sum         = [ interval "+" ] product { ("+" | "-") (product | interval) }
+//! interval    = INTERVAL (literal | "(" disjunction ")") unit
+//! product     = signed { ("*" | "/" | "%") signed }
 //! signed      = ("+" | "-") signed | primary
-//! primary     = "(" disjunction ")" | (ABS | COALESCE) "(" disjunction { "," disjunction } ")" | operand
+//! primary     = "(" disjunction ")" | function "(" disjunction { "," disjunction } ")" | case | operand
+//! case        = CASE [ column ] WHEN disjunction THEN disjunction { WHEN ... } [ ELSE disjunction ] END
 //! ```
 
 use crate::error::Error;
-use crate::expression::{Expression, Function, Operation, Sign};
-use crate::operand::{List, MOST_DEPTH, Operand};
+use crate::expression::{Expression, FUNCTIONS, Function, Operation, Sign};
+use crate::intervals;
+use crate::operand::{List, Literal, MOST_DEPTH, Operand};
 use crate::scalar::Operator;
 use crate::tokens::{Token, Tokens};
 
 const MOST_BYTES: usize = 1 << 20;
 /// Each operator costs a pass over the rows, so their number is bounded.
 const MOST_OPERATORS: usize = 2_000;
+/// The column of a `CASE` is copied for each `WHEN`.
+const LONGEST_SUBJECT: usize = 1_000;
 
 pub fn parse(text: &str) -> Result<Expression, Error> {
     if text.len() > MOST_BYTES {
@@ -124,11 +129,41 @@ impl Parser<'_> {
     }
 
     fn sum(&mut self, depth: usize) -> Result<Expression, Error> {
-        self.chain(&[("+", Sign::Plus), ("-", Sign::Minus)], arithmetic, |parser| parser.product(depth))
+        let leading = self.interval(depth)?;
+        if leading.is_some() && !self.operator("+")? {
+            return Err(intervals::misplaced());
+        }
+        let mut parts = vec![self.product(depth)?];
+        let mut signs = Vec::from_iter(leading.iter().map(|&(_, micros)| Sign::Interval(micros)));
+        parts.extend(leading.map(|(count, _)| count));
+        while self.tokens.is("+") || self.tokens.is("-") {
+            let is_plus = self.operator("+")? || !self.operator("-")?;
+            let (part, sign) = match self.interval(depth)? {
+                Some((count, micros)) => (count, Sign::Interval(if is_plus { micros } else { -micros })),
+                None => (self.product(depth)?, if is_plus { Sign::Plus } else { Sign::Minus }),
+            };
+            parts.push(part);
+            signs.push(sign);
+        }
+        Ok(if signs.is_empty() { parts.remove(0) } else { Expression::Operation(arithmetic(signs), parts) })
+    }
+
+    /// The count of an `INTERVAL` and the microseconds of its unit, if one is next.
+    fn interval(&mut self, depth: usize) -> Result<Option<(Expression, i64)>, Error> {
+        if !intervals::is_next(&self.tokens)? {
+            return Ok(None);
+        }
+        self.operator("INTERVAL")?;
+        if self.tokens.is("(") {
+            return Ok(Some((self.primary(depth)?, intervals::unit(&mut self.tokens)?)));
+        }
+        let (count, micros) = intervals::literal(&mut self.tokens)?;
+        Ok(Some((Expression::literal(Literal::Int(count.into())), micros)))
     }
 
     fn product(&mut self, depth: usize) -> Result<Expression, Error> {
-        self.chain(&[("*", Sign::Times), ("/", Sign::Over)], arithmetic, |parser| parser.signed(depth))
+        let signs = [("*", Sign::Times), ("/", Sign::Over), ("%", Sign::Remainder)];
+        self.chain(&signs, arithmetic, |parser| parser.signed(depth))
     }
 
     fn signed(&mut self, depth: usize) -> Result<Expression, Error> {
@@ -151,20 +186,80 @@ impl Parser<'_> {
     }
 
     fn primary(&mut self, depth: usize) -> Result<Expression, Error> {
-        let expression = if self.tokens.eat("(")? {
-            self.disjunction(depth + 1)?
-        } else if self.calls("ABS")? {
-            Expression::Operation(Operation::Compute(Function::Abs), vec![self.disjunction(depth + 1)?])
-        } else if self.calls("COALESCE")? {
-            let mut parts = vec![self.disjunction(depth + 1)?];
-            while self.operator(",")? {
-                parts.push(self.disjunction(depth + 1)?);
+        if self.tokens.eat("(")? {
+            let inner = self.disjunction(depth + 1)?;
+            return self.tokens.expect(")").map(|()| inner);
+        }
+        for (name, function, arguments) in FUNCTIONS {
+            if self.calls(name)? {
+                return Ok(Expression::Operation(
+                    Operation::Compute(function),
+                    self.arguments(name, arguments, depth)?,
+                ));
             }
-            Expression::Operation(Operation::Compute(Function::Coalesce), parts)
-        } else {
-            return Operand::parse(&mut self.tokens, depth).map(Expression::Operand);
+        }
+        if intervals::is_next(&self.tokens)? {
+            return Err(intervals::misplaced());
+        }
+        match self.begins_case()? {
+            Some(subject) => self.case(subject, depth),
+            None => Operand::parse(&mut self.tokens, depth).map(Expression::Operand),
+        }
+    }
+
+    /// Reads the `wanted` number of a function's arguments, and its closing parenthesis.
+    fn arguments(
+        &mut self,
+        name: &str,
+        wanted: Option<usize>,
+        depth: usize,
+    ) -> Result<Vec<Expression>, Error> {
+        let mut parts = vec![self.disjunction(depth + 1)?];
+        while self.operator(",")? {
+            parts.push(self.disjunction(depth + 1)?);
+        }
+        match wanted.filter(|&wanted| wanted != parts.len()) {
+            Some(1) => Err(Error(format!("{name} takes one argument"))),
+            Some(wanted) => Err(Error(format!("{name} takes {wanted} arguments"))),
+            None => self.tokens.expect(")").map(|()| parts),
+        }
+    }
+
+    /// Moves past a `CASE`, and gives the column that follows it, if one does. Unless `WHEN` comes then, `case` is a column's name.
+    fn begins_case(&mut self) -> Result<Option<Option<Operand>>, Error> {
+        let mut ahead = self.tokens.clone();
+        if !ahead.eat("CASE")? {
+            return Ok(None);
+        }
+        let is_short = |it: &Operand| matches!(it, Operand::Column(name) if name.len() <= LONGEST_SUBJECT);
+        let subject = match ahead.is("WHEN") {
+            true => None,
+            false if let Some(column) = Operand::parse(&mut ahead, 0).ok().filter(is_short) => Some(column),
+            false => return Ok(None),
         };
-        self.tokens.expect(")").map(|()| expression)
+        if !ahead.is("WHEN") {
+            return Ok(None);
+        }
+        self.tokens = ahead;
+        Ok(Some(subject))
+    }
+
+    fn case(&mut self, subject: Option<Operand>, depth: usize) -> Result<Expression, Error> {
+        let mut parts = Vec::new();
+        while self.operator("WHEN")? {
+            let test = self.disjunction(depth + 1)?;
+            parts.push(match subject.clone().map(Expression::Operand) {
+                Some(subject) => {
+                    Expression::Operation(Operation::Compare(Operator::EQUAL), vec![subject, test])
+                }
+                None => test,
+            });
+            self.tokens.expect("THEN")?;
+            parts.push(self.disjunction(depth + 1)?);
+        }
+        let has_else = self.operator("ELSE")?;
+        parts.push(if has_else { self.disjunction(depth + 1)? } else { Expression::literal(Literal::Null) });
+        self.tokens.expect("END").map(|()| Expression::Operation(Operation::Compute(Function::Case), parts))
     }
 
     /// Moves past the name of a function and its opening parenthesis. Without that, the name is a column's.

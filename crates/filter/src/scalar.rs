@@ -20,6 +20,7 @@ pub struct Operator {
 
 impl Operator {
     pub const EQUAL: Self = Self { less: false, equal: true, greater: false };
+    pub const BELOW: Self = Self { less: true, equal: false, greater: false };
     pub const AT_LEAST: Self = Self { less: false, equal: true, greater: true };
     pub const AT_MOST: Self = Self { less: true, equal: true, greater: false };
 
@@ -30,7 +31,7 @@ impl Operator {
             "<=" => Self::AT_MOST,
             ">" => Self::AT_MOST.opposite(),
             ">=" => Self::AT_LEAST,
-            "<" => Self::AT_LEAST.opposite(),
+            "<" => Self::BELOW,
             _ => return None,
         })
     }
@@ -93,6 +94,7 @@ impl<'a> Scalar<'a> {
             Literal::Float(_, Some(exact), _) if other == Some(Kind::Int) => (*exact).into(),
             // A column of floats has rounded its own values in the same way.
             Literal::Float(value, ..) => Self::Float(*value),
+            Literal::Date(day) => Self::Int(i128::from(*day) * unit(Kind::Date)),
             Literal::Time(micros) => (*micros).into(),
             Literal::Text(text) if matches!(other, Some(Kind::Date | Kind::Timestamp)) => {
                 Exact::of_time(text)?.into()

@@ -6,8 +6,8 @@ use std::fmt;
 use super::error::{Error, LANGUAGE};
 
 /// Longer symbols come first, so that `<=` is not read as `<`.
-const SYMBOLS: [&str; 16] =
-    ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", ".", "+", "-", "*", "/"];
+const SYMBOLS: [&str; 17] =
+    ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", ".", "+", "-", "*", "/", "%"];
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Token<'a> {

@@ -17,7 +17,6 @@ use rayon::prelude::*;
 use crate::graph::{Edge, Vertex};
 use crate::numbering::Numbering;
 use crate::property::{Property, PropertyBuilder};
-use crate::value::MICROSECONDS_PER_DAY;
 use crate::{Graph, Value};
 
 /// Builds the graph from the chunks that `read` gives for each split of its two tables. `edge_rows` only reserves memory.
@@ -165,7 +164,7 @@ fn value(field: &columns::Field, cell: columns::Value) -> Value {
     match (field.kind, cell) {
         (_, columns::Value::Null) => Value::Null,
         (Kind::Bool, columns::Value::Int(truth)) => Value::Bool(truth != 0),
-        (Kind::Date, columns::Value::Int(days)) => Value::Time(days.saturating_mul(MICROSECONDS_PER_DAY)),
+        (Kind::Date, columns::Value::Int(days)) => Value::Date(days),
         (Kind::Timestamp, columns::Value::Int(microseconds)) => Value::Time(microseconds),
         (_, columns::Value::Int(number)) => Value::Int(number),
         (_, columns::Value::Float(number)) if field.is_float32 => Value::Float32(number as f32),

@@ -85,7 +85,7 @@ impl PropertyBuilder {
         let bits = match &value {
             Value::Null => return,
             Value::Bool(truth) => Bits::Number(u64::from(*truth)),
-            Value::Int(number) | Value::Time(number) => Bits::Number(*number as u64),
+            Value::Int(number) | Value::Date(number) | Value::Time(number) => Bits::Number(*number as u64),
             Value::Float(number) => Bits::Number(number.to_bits()),
             Value::Float32(number) => Bits::Number(number.to_bits().into()),
             Value::Text(bytes) => Bits::Text(bytes.clone()),

@@ -9,7 +9,7 @@ use crate::graph::Vertex;
 use crate::rows::passing_rows;
 use crate::subgraph::Subgraph;
 use crate::uses::Used;
-use crate::value::{MICROSECONDS_PER_DAY, Value};
+use crate::value::Value;
 
 /// It is wider than any column, so that there is a time before all and one after all, and no sum overflows.
 pub(crate) type Time = i128;
@@ -38,8 +38,7 @@ impl Timetable {
         for row @ [src, dst, _] in passing_rows(graph)? {
             let time = Time::from(match column.value(row)? {
                 Value::Null => continue,
-                Value::Time(time) if kind == Kind::Date => time / MICROSECONDS_PER_DAY,
-                Value::Time(time) | Value::Int(time) => time,
+                Value::Date(time) | Value::Time(time) | Value::Int(time) => time,
                 other => bail!("{other:?} is no time"),
             });
             tables[0][src].push((time, dst));

@@ -16,7 +16,6 @@ use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job, Target};
 
 use crate::results::{files_in, ids};
-use crate::value::MICROSECONDS_PER_DAY;
 use crate::{Answer, Cell, Graph, Value};
 
 /// Columns by their names, `alias.column`, with a value for every vertex.
@@ -96,7 +95,7 @@ fn value(column: &dyn Array, row: usize) -> Result<Value> {
     } else if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
         Value::Time(times.value(row))
     } else if let Some(days) = column.as_primitive_opt::<Date32Type>() {
-        Value::Time(i64::from(days.value(row)).saturating_mul(MICROSECONDS_PER_DAY))
+        Value::Date(days.value(row).into())
     } else if let Some(texts) = column.as_string_opt::<i32>() {
         texts.value(row).into()
     } else {

@@ -23,7 +23,9 @@ pub enum Value {
     Float32(f32),
     /// Text or bytes, which are ordered alike.
     Text(Box<[u8]>),
-    /// A date or a timestamp, in microseconds since 1970.
+    /// A date, in days since 1970.
+    Date(i64),
+    /// A timestamp, in microseconds since 1970.
     Time(i64),
     /// A literal that is no int64: the nearest float, and its text, boxed so that a value stays small.
     Decimal(f64, Box<String>),
@@ -49,6 +51,11 @@ impl Value {
     pub(crate) fn compare(&self, other: &Self) -> Result<Option<Ordering>> {
         Ok(Some(match (self, other) {
             (Self::Null, _) | (_, Self::Null) => return Ok(None),
+            (Self::Date(a), Self::Date(b)) => a.cmp(b),
+            (Self::Date(day), _) => {
+                return Self::Time(day.saturating_mul(MICROSECONDS_PER_DAY)).compare(other);
+            }
+            (_, Self::Date(_)) => return Ok(other.compare(self)?.map(Ordering::reverse)),
             (Self::Float32(a), Self::Decimal(_, text)) if !text.contains(['e', 'E']) => {
                 compare_floats((*a).into(), text.parse::<f32>()?.into())
             }

@@ -1,6 +1,7 @@
 //! Filters select what SQL would, and hostile ones are refused.
 
 mod formats;
+mod functions;
 mod growth;
 
 use phantom_filter::{Error, Filter};
@@ -290,7 +291,7 @@ fn a_mistake_is_named() {
         ("date = 'today'", "cannot be compared"),
         ("date = DATE '2026-01-01 12:00'", "has a time of day"),
         ("n", "cannot be compared"),
-        ("sqrt(n) > 1", "unexpected sqrt"),
+        ("cbrt(n) > 1", "unexpected cbrt"),
         ("n > 1; DROP TABLE t", "unexpected ;"),
         ("n > 1 x", "unexpected \"x\""),
         ("user + 1 > 2", "needs numbers"),
@@ -315,6 +316,8 @@ fn absurd_filters_are_refused_on_a_small_stack() {
         ("n IN (", ")"),
         ("abs(", ")"),
         ("1 + (", ")"),
+        ("CASE WHEN ", " THEN flag END"),
+        ("date + INTERVAL (", ") DAY"),
     ];
     let refuse_all = move || {
         for (before, after) in shapes {
@@ -329,7 +332,7 @@ fn absurd_filters_are_refused_on_a_small_stack() {
 
 proptest! {
     #[test]
-    fn no_run_of_tokens_panics(text in "((n|x|user|date|NOT|AND|OR|IN|IS|NULL|BETWEEN|[(),<=*/+-]|abs|coalesce|1|0.5|'a') ){0,14}") {
+    fn no_run_of_tokens_panics(text in "((n|x|user|date|NOT|AND|OR|IN|IS|NULL|BETWEEN|[(),<=*/%+-]|abs|coalesce|least|ln|starts_with|CASE WHEN|THEN|END|INTERVAL|DAY|1|0.5|'a') ){0,14}") {
         let _ = select(&text);
     }
 

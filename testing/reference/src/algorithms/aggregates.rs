@@ -72,7 +72,7 @@ pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Re
     let parse = |text: &str| Expression::parse(graph.graph, used, text, Scope::Vertex);
     let by =
         parse(&format!("\"{}\"", parameters.by.replace('"', "\"\""))).or_else(|_| parse(&parameters.by))?;
-    ensure!(by.width() <= Some(Width::Integer), "`by` is a float");
+    ensure!(!matches!(by.width(), Some(Width::Decimal | Width::Single | Width::Double)), "`by` is a float");
     let mut keyed: Vec<_> = graph.vertices().map(|v| Ok((by.value([v; 3])?, v))).collect::<Result<_>>()?;
     keyed.retain(|(key, _)| *key != Value::Null);
     keyed.sort_by(|(a, _), (b, _)| a.compare(b).ok().flatten().unwrap_or(Ordering::Equal));

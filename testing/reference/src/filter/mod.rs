@@ -4,7 +4,9 @@
 //! has a *set* of possible truths, and only a caller that needs to know which it is fails.
 
 mod arithmetic;
+mod calls;
 mod parse;
+mod times;
 mod tokens;
 
 use std::cmp::Ordering;
@@ -55,7 +57,16 @@ pub(crate) enum Expression<'g> {
     End(&'g Graph, usize),
     Arithmetic(Box<Self>, Vec<(char, Self)>),
     Abs(Box<Self>),
-    /// With the widest type among its parts, if they are numbers.
+    /// `ln`, `exp` or `sqrt`.
+    Real(String, Box<Self>),
+    /// A time, plus a count of so many microseconds.
+    Shift(Box<[Self; 2]>, i64),
+    StartsWith(Box<[Self; 2]>),
+    /// The value that is furthest in this direction.
+    Extreme(Vec<Self>, Ordering),
+    /// The value of the first condition that is true.
+    Case(Vec<[Self; 2]>),
+    /// With the widest type among its parts, if they are numbers or times.
     Coalesce(Vec<Self>, Option<Width>),
     Compare(Box<[Self; 2]>, Comparison),
     Is(Box<Self>, Value),
@@ -119,7 +130,7 @@ impl<'g> Expression<'g> {
         self.with_value(row, |value| Ok(value.clone()))
     }
 
-    /// Its type, if it is a number.
+    /// Its type, if it is a number or a time.
     pub fn width(&self) -> Option<Width> {
         match self {
             Self::Literal(value) => Width::of(value),
@@ -131,14 +142,20 @@ impl<'g> Expression<'g> {
             Self::Arithmetic(first, rest) => {
                 let first = first.width().unwrap_or(Width::Integer);
                 Some(
-                    rest.iter()
-                        .fold(first, |all, (sign, next)| all.max(next.width().unwrap_or(all)).after(*sign)),
+                    rest.iter().fold(first, |all, (sign, next)| all.with(*sign, next.width().unwrap_or(all))),
                 )
             }
+            Self::Real(..) => Some(Width::Double),
+            Self::Shift(..) => Some(Width::Timestamp),
+            Self::Extreme(parts, _) => parts[0].width(),
+            Self::Case(branches) => branches[0][1].width(),
             Self::Coalesce(_, width) => *width,
-            Self::Compare(..) | Self::Is(..) | Self::Not(_) | Self::All(_) | Self::Any(_) => {
-                Some(Width::Integer)
-            }
+            Self::StartsWith(_)
+            | Self::Compare(..)
+            | Self::Is(..)
+            | Self::Not(_)
+            | Self::All(_)
+            | Self::Any(_) => Some(Width::Integer),
         }
     }
 
@@ -245,13 +262,19 @@ impl<'g> Expression<'g> {
                 })?
             }
             Self::Abs(inner) => arithmetic::abs(&inner.value(row)?)?,
+            Self::Real(name, inner) => arithmetic::real_function(name, inner.value(row)?)?,
+            Self::Shift(parts, unit) => times::shift(&parts[0].value(row)?, &parts[1].value(row)?, *unit)?,
+            Self::StartsWith(parts) => calls::starts_with(parts[0].value(row)?, parts[1].value(row)?)?,
+            Self::Extreme(parts, direction) => calls::extreme(parts, *direction, row)?,
+            Self::Case(branches) => calls::case(branches, row)?,
             Self::Coalesce(parts, width) => {
                 let first =
                     parts.iter().map(|part| part.value(row)).find(|value| !matches!(value, Ok(Value::Null)));
                 match (first.unwrap_or(Ok(Value::Null))?, width) {
-                    (value, Some(width @ (Width::Decimal | Width::Single | Width::Double))) => {
-                        width.convert(value)?
-                    }
+                    (
+                        value,
+                        Some(width @ (Width::Decimal | Width::Single | Width::Double | Width::Timestamp)),
+                    ) => width.convert(value)?,
                     (value, _) => value,
                 }
             }

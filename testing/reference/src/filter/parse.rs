@@ -9,7 +9,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::arithmetic::Width;
 use super::tokens::{self, Token};
-use super::{Comparison, Expression, Scope};
+use super::{Comparison, Expression, Scope, calls, times};
 use crate::graph::Graph;
 use crate::property::Property;
 use crate::uses::Used;
@@ -44,11 +44,13 @@ pub(super) fn parse<'g>(
     }
 }
 
+type Tokens = Peekable<vec::IntoIter<Token>>;
+
 struct Parser<'g> {
     graph: &'g Graph,
     used: &'g Used,
     scope: Scope,
-    tokens: Peekable<vec::IntoIter<Token>>,
+    tokens: Tokens,
     depth: usize,
 }
 
@@ -110,20 +112,77 @@ impl<'g> Parser<'g> {
     }
 
     fn sum(&mut self) -> Result<Expression<'g>> {
-        self.arithmetic(['+', '-'], |parser| parser.arithmetic(['*', '/'], Self::signed))
+        let shifted =
+            |time, (count, unit), sign: i64| Expression::Shift(Box::new([time, count]), sign * unit);
+        let mut all = match self.interval()? {
+            Some(interval) => shifted(self.expect("+").and_then(|()| self.product())?, interval, 1),
+            None => self.product()?,
+        };
+        while let Some((operator, sign)) =
+            [('+', 1), ('-', -1)].into_iter().find(|(it, _)| self.eat(&it.to_string()))
+        {
+            all = match self.interval()? {
+                Some(interval) => shifted(all, interval, sign),
+                None => followed_by(all, operator, self.product()?),
+            };
+        }
+        Ok(all)
     }
 
-    fn arithmetic(
-        &mut self,
-        operators: [char; 2],
-        term: fn(&mut Self) -> Result<Expression<'g>>,
-    ) -> Result<Expression<'g>> {
-        let first = term(self)?;
-        let mut rest = Vec::new();
-        while let Some(operator) = operators.into_iter().find(|operator| self.eat(&operator.to_string())) {
-            rest.push((operator, term(self)?));
+    fn product(&mut self) -> Result<Expression<'g>> {
+        let mut all = self.signed()?;
+        while let Some(operator) = ['*', '/', '%'].into_iter().find(|it| self.eat(&it.to_string())) {
+            all = followed_by(all, operator, self.signed()?);
         }
-        Ok(if rest.is_empty() { first } else { Expression::Arithmetic(Box::new(first), rest) })
+        Ok(all)
+    }
+
+    /// The count of an interval and the microseconds of its unit, if one is next.
+    fn interval(&mut self) -> Result<Option<(Expression<'g>, i64)>> {
+        let has_count = |tokens: &mut Tokens| matches!(tokens.nth(1), Some(token) if matches!(token, Token::Literal(_)) || is(&token, "("));
+        if !self.is_next("interval") || !has_count(&mut self.tokens.clone()) {
+            return Ok(None);
+        }
+        self.tokens.next();
+        let mut count = self.operand()?;
+        if let Expression::Literal(Value::Text(text)) = count.clone() {
+            let mut words = str::from_utf8(&text)?.split_whitespace();
+            count = Expression::Literal(Value::Int(words.next().context("an interval is empty")?.parse()?));
+            if let Some(unit) = words.next() {
+                return Ok(Some((count, times::unit(unit)?)));
+            }
+        }
+        let Some(Token::Word(unit)) = self.tokens.next() else { bail!("an interval has no unit") };
+        Ok(Some((count, times::unit(&unit)?)))
+    }
+
+    /// Whether the word `case` that was just read is a keyword: WHEN follows, at once or after a column.
+    fn is_in_case(&self) -> bool {
+        let tokens = Vec::from_iter(self.tokens.clone());
+        let name =
+            tokens.chunks(2).take_while(|pair| pair.get(1).is_some_and(|it| is(it, "."))).count() * 2 + 1;
+        [0, name].iter().any(|&at| tokens.get(at).is_some_and(|it| is(it, "when")))
+    }
+
+    fn case(&mut self) -> Result<Expression<'g>> {
+        let subject = if self.is_next("when") { None } else { Some(self.operand()?) };
+        let mut conditions = Vec::new();
+        let mut values = Vec::new();
+        while self.eat("when") {
+            let test = self.disjunction()?;
+            conditions.push(match subject.clone() {
+                Some(subject) => Expression::Compare(Box::new([subject, test]), Ordering::is_eq),
+                None => test,
+            });
+            self.expect("then")?;
+            values.push(self.disjunction()?);
+        }
+        if self.eat("else") {
+            conditions.push(Expression::Literal(Value::Bool(true)));
+            values.push(self.disjunction()?);
+        }
+        self.expect("end")?;
+        Ok(Expression::Case(conditions.into_iter().zip(calls::alike(values)?).map(Into::into).collect()))
     }
 
     fn signed(&mut self) -> Result<Expression<'g>> {
@@ -159,27 +218,21 @@ impl<'g> Parser<'g> {
             Token::Quoted(name) => return self.column(&name),
             Token::Word(word) => word,
         };
+        let is_case = word.eq_ignore_ascii_case("case") && self.is_in_case();
         let value = match (word.to_lowercase().as_str(), self.tokens.peek()) {
             ("(", _) => {
                 let inner = self.disjunction()?;
                 return self.expect(")").map(|()| inner);
             }
-            ("abs", Some(Token::Word(next))) if next == "(" => {
-                let [inner] = self.arguments()?.try_into().ok().context("abs takes one argument")?;
-                return Ok(Expression::Abs(Box::new(inner)));
-            }
-            ("coalesce", Some(Token::Word(next))) if next == "(" => {
-                let parts = self.arguments()?;
-                let width = parts.iter().filter_map(Expression::width).max();
-                return Ok(Expression::Coalesce(parts, width));
-            }
+            ("case", _) if is_case => return self.case(),
+            (name, Some(next)) if is(next, "(") => return calls::call(name, self.arguments()?),
             ("null", _) => Value::Null,
             ("true", _) => Value::Bool(true),
             ("false", _) => Value::Bool(false),
             ("date" | "timestamp", Some(Token::Literal(Value::Text(text)))) => {
                 let time = parse_time(str::from_utf8(text)?)?;
                 self.tokens.next();
-                time
+                if word.eq_ignore_ascii_case("date") { calls::date_if_midnight(time) } else { time }
             }
             _ => return self.column(&word),
         };
@@ -233,15 +286,31 @@ impl<'g> Parser<'g> {
     }
 
     fn eat(&mut self, expected: &str) -> bool {
-        let matches =
-            |token: &Token| matches!(token, Token::Word(word) if word.eq_ignore_ascii_case(expected));
-        self.tokens.next_if(matches).is_some()
+        self.tokens.next_if(|token| is(token, expected)).is_some()
+    }
+
+    fn is_next(&mut self, expected: &str) -> bool {
+        self.tokens.peek().is_some_and(|token| is(token, expected))
     }
 
     fn expect(&mut self, expected: &str) -> Result<()> {
         ensure!(self.eat(expected), "expected {expected:?}");
         Ok(())
     }
+}
+
+fn is(token: &Token, expected: &str) -> bool {
+    matches!(token, Token::Word(word) if word.eq_ignore_ascii_case(expected))
+}
+
+/// Arithmetic goes from left to right, so a long chain stays flat.
+fn followed_by<'g>(all: Expression<'g>, operator: char, next: Expression<'g>) -> Expression<'g> {
+    let (first, mut rest) = match all {
+        Expression::Arithmetic(first, rest) => (first, rest),
+        other => (Box::new(other), Vec::new()),
+    };
+    rest.push((operator, next));
+    Expression::Arithmetic(first, rest)
 }
 
 fn stored<'g>(columns: &'g BTreeMap<String, Property>, name: &str) -> Option<Expression<'g>> {

@@ -13,8 +13,8 @@ pub enum Token {
     Literal(Value),
 }
 
-const OPERATORS: [&str; 16] =
-    ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", ".", "+", "-", "*", "/"];
+const OPERATORS: [&str; 17] =
+    ["<=", ">=", "<>", "!=", "==", "<", ">", "=", "(", ")", ",", ".", "+", "-", "*", "/", "%"];
 
 pub fn split(mut text: &str) -> Result<Vec<Token>> {
     let mut tokens = Vec::new();
