@@ -14,7 +14,19 @@ A failure to take a copy rests the node for 2 s, doubling for each setback of th
 The full disk of `sitting_out.rs` refused one write and took all later ones, so it now rightly got its copy. It now also says that it has no room.
 
 **Cost.** While a whole rack has broken disks or links, commits try it first and then store again. A load copies to a quarantined rack at its end, and the jobs that had begun on it start again.
-A commit can still be in one rack during a rest. That is a few seconds, or about as long as some work has been set back by that rack without committing.
+
+**A commit during a rest.** That fix still confirmed work in one rack while the other rested, which was 2 s, or about as long as some work had been set back without committing.
+Now a refusal excuses a commit only if it came after the work was first ready to commit. Otherwise the commit ends the rest, and stores again. Three designs were weighed, and only the last was built:
+
+| design | verdict |
+|---|---|
+| No rest at all, and each piece of work avoids the nodes that have refused it | Repair has no commit. It would aim at the broken rack for ever, and never make a second copy in the sound one |
+| The commit waits for the rest to end | A suspended pass can keep a rest at 17 minutes, and every commit would wait for that |
+| The commit ends the rest, unless work that the node has set back is storing elsewhere | Without that exception, a stream of small commits would keep a large answer from ever being stored |
+
+So the timer only paces repair and gives set-back work time to store. While a rack stays broken, a commit stores up to twice more. A checkpoint does not try the rack, since it can be computed again.
+`a_result_is_stored_in_a_rack_that_has_become_sound_during_a_long_rest` and the two tests after it cover this. Two older tests had a job end after one store during a rest. One now demands
+that job's copy in the second rack, and the other lets the rack refuse the commit's try.
 
 **A rest that began late.** Repair reports a fault at the end of its task, so on long links a rest began up to 5 s after the disk was sound. In 9 seeds of 100, among them 7, a batch that was
 submitted 6 s after that was `done` in one rack. A node whose disk has refused one copy and then taken another now tries the failed ones again, and reports only what still fails.

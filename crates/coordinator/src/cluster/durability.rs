@@ -2,7 +2,8 @@
 //!
 //! An attempt chose its replicas when it began. If a second rack has come up since, or one of them has found its copy damaged,
 //! the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits. If those have lost a copy, the
-//! commit is *held* until repair has made another. So it is while no keeper has room for the commit itself.
+//! commit is *held* until repair has made another. So it is while no keeper has room for the commit itself, and until
+//! a second rack that [rests](super::refusals) has been tried.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +21,11 @@ use crate::tables::bytes_of_write;
 impl Cluster {
     /// Commits what every member of an attempt at a load, a pass or a sum has stored, as soon as that is durable.
     pub(super) fn commit_when_durable(&mut self, run: RunId) {
+        let attempt = self.runs.get(run).expect("it is running");
+        if attempt.awaits_commit() && self.must_try_resting_rack(&attempt.work.clone()) {
+            self.held_commits.insert(run);
+            return;
+        }
         let attempt = self.runs.get(run).expect("it is running");
         if !self.stores_durably(attempt) {
             info!(%run, "a run's copies are damaged or too close together, so it stores them again");

@@ -1,4 +1,5 @@
-//! Notices when a node that [only stores](crate::membership::Membership::only_stores) fails to, so that it rests.
+//! Notices when a node that [only stores](crate::membership::Membership::only_stores) fails to, so that it rests, and has each
+//! commit try it all the same.
 
 use phantom_protocol::Fault;
 
@@ -21,13 +22,23 @@ impl Cluster {
 
     /// A node that fails may be sound when it returns. So that is a refusal only if some work loses by it.
     pub(super) fn note_failure_to_store(&mut self, node: NodeId) {
-        let loses = |attempt: &Attempt| match attempt.pass() {
-            // A pass that is still reading may have to start again when its routes change.
-            Some((_, pass)) => pass.reached == 0 || pass.storing.since().is_some() || attempt.awaits_commit(),
-            None => !matches!(attempt.work, Work::Layout(_)),
-        };
-        if self.runs.count_refusal(node, loses) {
+        if self.runs.count_refusal(node, Attempt::loses_by_new_replicas) {
             self.members.note_refused_copy(node);
         }
+    }
+
+    /// Says whether work that is ready to commit has yet to try a rack that rests, since only a refusal from now on shows that
+    /// the rack is still bad. The rest ends at once, unless other work is using it to store elsewhere.
+    pub(super) fn must_try_resting_rack(&mut self, work: &Work) -> bool {
+        let ready_at = self.runs.note_ready(work, self.cx.now());
+        let mut untried = self.members.resting_racks();
+        untried.retain(|&(_, refused_at)| refused_at < ready_at);
+        let must_try = !untried.is_empty();
+        untried.retain(|&(node, refused_at)| !self.runs.rely_on_rest_of(node, refused_at));
+        if !untried.is_empty() {
+            untried.into_iter().for_each(|(node, _)| self.members.end_rest(node));
+            self.update_ring();
+        }
+        must_try
     }
 }

@@ -3,11 +3,13 @@
 //!
 //! If the ring has one rack, the quarantined nodes of the others take copies, and still no work. Their faults then cost
 //! only some storing. After a *refusal*, which is any failure to take a copy, such a node rests. The rest doubles with each
-//! refusal of the same work and ends with that work's next commit, so all work gets the time that it needs to store.
+//! refusal of the same work and ends with that work's next commit, so all work gets the time that it needs to store. A rest
+//! excuses no commit: each tries the node again first.
 //!
 //! Work that would fail for want of a quarantined node's memory *recalls* it to the ring, once.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use phantom_api::JobId;
 
@@ -43,21 +45,38 @@ impl Membership {
         self.roster.node_mut(node).refused_copy_at = Some(self.now);
     }
 
+    /// If the storing ring has one rack only because the nodes of the others rest, those nodes, each with when it last refused.
+    pub fn resting_racks(&self) -> Vec<(NodeId, Duration)> {
+        let resting = self.adding_a_rack_to(&self.storing_ring);
+        resting.filter_map(|(id, node)| Some((id, node.refused_copy_at?))).collect()
+    }
+
+    pub fn end_rest(&mut self, node: NodeId) {
+        self.roster.node_mut(node).refused_copy_at = None;
+    }
+
     /// `refusals` gives the most times that a node has refused any one piece of work since that work's last commit.
     pub(super) fn choose_storing_ring(&self, refusals: impl Fn(NodeId) -> u32) -> Ring {
-        let working = self.ring.nodes();
-        if self.spread(working) != Spread::OneRack {
+        let is_rested = |&(id, node): &(NodeId, &Node)| {
+            let rest = || DISK_REST * (1 << refusals(id).min(MOST_DOUBLINGS));
+            node.refused_copy_at.is_none_or(|at| self.now >= at + rest())
+        };
+        let others = Vec::from_iter(self.adding_a_rack_to(&self.ring).filter(is_rested).map(|(id, _)| id));
+        if others.is_empty() {
             return self.ring.clone();
         }
-        let adds_a_rack = |&(id, node): &(NodeId, &Node)| {
-            let rest = || DISK_REST * (1 << refusals(id).min(MOST_DOUBLINGS));
-            self.spread([&working[0], &id]) == Spread::TwoRacks
+        self.roster.ring_of(self.ring.nodes().iter().copied().chain(others))
+    }
+
+    /// If a ring has one rack, the nodes of the others that may be able to take copies.
+    fn adding_a_rack_to<'a>(&'a self, ring: &'a Ring) -> impl Iterator<Item = (NodeId, &'a Node)> {
+        let has_one_rack = self.spread(ring.nodes()) == Spread::OneRack;
+        self.reachable().filter(move |&(id, node)| {
+            has_one_rack
+                && self.spread([&ring.nodes()[0], &id]) == Spread::TwoRacks
                 && !node.record.draining
                 && node.free_space.as_ref().is_none_or(|(_, free)| free.bytes >= LEAST_ROOM)
-                && node.refused_copy_at.is_none_or(|at| self.now >= at + rest())
-        };
-        let others = self.reachable().filter(adds_a_rack).map(|(id, _)| id);
-        self.roster.ring_of(working.iter().copied().chain(others))
+        })
     }
 
     /// The nodes that only a quarantine keeps out of the ring, and that this work has yet to recall.

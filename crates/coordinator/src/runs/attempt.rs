@@ -262,6 +262,15 @@ impl Attempt {
         }
     }
 
+    /// Whether some of what it has done would have to be done again if it had to store elsewhere.
+    pub fn loses_by_new_replicas(&self) -> bool {
+        match self.pass() {
+            // A pass that is still reading may have to start again when its routes change.
+            Some((_, pass)) => pass.reached == 0 || pass.storing.since().is_some() || self.awaits_commit(),
+            None => !matches!(self.work, Work::Layout(_)),
+        }
+    }
+
     pub fn is_stalled(&self) -> bool {
         self.deferred.is_some()
     }

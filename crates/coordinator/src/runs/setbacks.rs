@@ -4,6 +4,7 @@
 //! setbacks are counted for each piece of work, and only its own progress forgives them.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::{Attempt, Runs, Work};
 use crate::ids::NodeId;
@@ -19,6 +20,8 @@ pub(super) struct Setbacks {
     failures: BTreeMap<NodeId, u32>,
     /// How often each node that only stores has failed to take a copy.
     refusals: BTreeMap<NodeId, u32>,
+    /// When it first had something stored, and ready to be committed.
+    ready_at: Option<Duration>,
     /// The nodes whose disks its next attempt is to do without.
     bad_disks: BTreeSet<NodeId>,
 }
@@ -49,6 +52,20 @@ impl Runs {
     /// The most times that a node has refused any one piece of work.
     pub fn refusals_by(&self, node: NodeId) -> u32 {
         self.setbacks.values().filter_map(|it| it.refusals.get(&node)).copied().max().unwrap_or(0)
+    }
+
+    /// Notes that some work is ready to commit, and returns when it first was so.
+    pub fn note_ready(&mut self, work: &Work, now: Duration) -> Duration {
+        *self.setbacks.entry(work.clone()).or_default().ready_at.get_or_insert(now)
+    }
+
+    /// Whether some attempt is storing elsewhere after this node has set it back, and is not itself waiting to try the node.
+    pub fn rely_on_rest_of(&self, node: NodeId, refused_at: Duration) -> bool {
+        self.attempts().filter(|attempt| attempt.loses_by_new_replicas()).any(|attempt| {
+            self.setbacks.get(&attempt.work).is_some_and(|it| {
+                it.refusals.contains_key(&node) && it.ready_at.is_none_or(|ready_at| ready_at <= refused_at)
+            })
+        })
     }
 
     /// The nodes whose disks the next attempt at some work is to do without.

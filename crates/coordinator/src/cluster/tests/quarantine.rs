@@ -25,6 +25,23 @@ impl Rig {
         }
     }
 
+    /// The members of the oldest pass store its answer, and stay ready to do so again by other routes.
+    fn store_answer(&mut self) {
+        let (run, orders) = self.pass();
+        orders.iter().for_each(|(&node, order)| self.finish_on(node, run, order));
+    }
+
+    /// Has the only pass store its answer, and once more if the leader asks for that. Returns whether the last node has it.
+    fn finish_job(&mut self, id: u64) -> bool {
+        self.store_answer();
+        if self.job(id).state != JobState::Done {
+            self.wait(1);
+            self.store_answer();
+        }
+        assert_eq!(self.job(id).state, JobState::Done);
+        self.job(id).stored_on.contains(&format!("m{LAST}"))
+    }
+
     /// If the oldest pass stores on the last node, a member reports that it cannot.
     fn hinder(&mut self, fault: Fault) {
         let run = self.pass().0;
@@ -41,6 +58,23 @@ fn two_racks() -> Rig {
     rig
 }
 
+/// So many passes are running, and the second rack has refused them so often that its rest has a minute to go.
+fn rack_at_rest(passes: usize) -> Rig {
+    let mut rig = two_racks();
+    rig.quarantine_last(FULL);
+    rig.submit_to("g", (0..passes).map(|number| lone(number, "a")).collect(), 1);
+    for _ in 0..5 {
+        while !rig.cluster.members.only_stores(NodeId(LAST)) {
+            rig.wait(1);
+        }
+        rig.wait(1);
+        rig.hinder(Fault::Disk(address(LAST), FULL.into()));
+    }
+    rig.wait(1);
+    rig.held_repairs = Some(Vec::new());
+    rig
+}
+
 #[test]
 fn a_quarantined_rack_that_is_sound_again_gets_its_copy_of_each_result_and_load_and_no_work() {
     let causes: [fn(&mut Rig); 3] = [
@@ -53,7 +87,7 @@ fn a_quarantined_rack_that_is_sound_again_gets_its_copy_of_each_result_and_load_
         rig.submit_to("g", vec![lone(0, "a")], 1);
         cause(&mut rig);
         rig.wait(1);
-        rig.finish();
+        assert!(rig.finish_job(1));
         rig.wait(3);
         rig.submit_to("g", vec![lone(1, "a")], 1);
         assert!(!rig.pass().1.contains_key(&LAST));
@@ -103,9 +137,57 @@ fn a_rack_that_stays_bad_leaves_a_job_the_time_that_it_needs_to_store() {
         assert!(versions[0] != versions[79], "the rack is tried again");
         assert!(versions.windows(25).any(|window| window[0] == window[24]));
         assert_eq!(rig.pass().0, run);
-        rig.finish();
+        rig.store_answer();
+        // Its commit tries the rack once more.
+        if rig.job(1).state != JobState::Done {
+            rig.wait(1);
+            rig.tell(0, Report::Run(run, Event::Computed));
+            trouble(&mut rig);
+            rig.wait(1);
+            rig.store_answer();
+        }
         assert_eq!(rig.job(1).state, JobState::Done);
     }
+}
+
+#[test]
+fn a_result_is_stored_in_a_rack_that_has_become_sound_during_a_long_rest() {
+    let mut rig = rack_at_rest(1);
+    assert!(rig.finish_job(1));
+}
+
+#[test]
+fn so_is_a_snapshot() {
+    let mut rig = rack_at_rest(1);
+    rig.loads_hang = true;
+    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    rig.act(|cluster| cluster.on_disk_fault(&address(LAST), FULL));
+    rig.begin(&load_request("second", "h", 1000, None)).unwrap();
+    let (run, orders) = rig.loads.pop_last().unwrap();
+    rig.held_repairs = Some(Vec::new());
+    for (node, order) in orders {
+        rig.tell(node, Report::Run(run, Event::AllStored(rig.summary(&order))));
+        let loaded = rig.finish_load(run, &order);
+        rig.tell(node, loaded);
+    }
+    while rig.cluster.graphs().len() < 2 {
+        rig.tick_after(Duration::from_millis(100));
+    }
+    assert!(rig.disks[LAST].keys().any(|(object, _)| *object == run.body()));
+}
+
+#[test]
+fn a_commit_does_not_end_a_rest_that_other_work_is_using_to_store() {
+    let mut rig = rack_at_rest(2);
+    let (slow, orders) = rig.passes.pop_last().unwrap();
+    orders.keys().for_each(|&node| rig.tell(node, Report::Run(slow, Event::Computed)));
+    let version = rig.version(slow);
+    rig.store_answer();
+    rig.wait(5);
+    assert_eq!((rig.job(1).state, rig.version(slow)), (JobState::Running, version));
+    rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+    rig.wait(1);
+    assert!(rig.finish_job(1));
 }
 
 #[test]
