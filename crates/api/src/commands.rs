@@ -2,8 +2,9 @@
 
 use std::fmt;
 use std::str::FromStr;
+use std::time::Duration;
 
-use crate::JobId;
+use crate::{ErrorKind, JobId};
 
 /// The header that has the same value on every try of one command.
 pub const COMMAND_HEADER: &str = "idempotency-key";
@@ -59,6 +60,39 @@ impl Moment {
     /// The moment from which a command is in doubt, once a `later` try is unanswered too.
     pub fn covering(self, later: Self) -> Self {
         Self { uptime: self.uptime.min(later.uptime), ..self }
+    }
+}
+
+/// What a client keeps between the tries of one command, to work out their [`Timing`].
+///
+/// Its methods take a reading of the client's own `clock`, which may run fast but must not stand still.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Doubt {
+    /// No try can have decided the command before this moment, nor before this reading. With none, no try can have at all.
+    since: Option<(Moment, Duration)>,
+}
+
+impl Doubt {
+    /// The moment since which the command is in doubt, for a try that quotes the leader's present one.
+    ///
+    /// An earlier try may have met a leader on a blank or old catalogue, whose uptime was far behind the cluster's. But uptime
+    /// never gains on real time, so no receipt is older by it than the doubt is by the clock.
+    pub fn since(&self, now: Moment, clock: Duration) -> Option<Moment> {
+        let (moment, reading) = self.since?;
+        // This allows for clocks that run at different rates.
+        let longest = 2 * clock.saturating_sub(reading) + Duration::from_secs(1);
+        let earliest = now.uptime.saturating_sub(longest.as_millis() as u64);
+        Some(Moment { uptime: moment.uptime.max(earliest), ..moment })
+    }
+
+    /// Takes in a try that quoted the moment `sent_at`, given the clock from before it was sent and how it `failed`, if it did.
+    pub fn note(&mut self, sent_at: Moment, clock: Duration, failed: Option<ErrorKind>) {
+        self.since = match (failed, self.since) {
+            (Some(ErrorKind::Busy), since) => since,
+            (Some(_), Some((moment, reading))) => Some((moment.covering(sent_at), reading)),
+            // After an answer, only a load or an export that has not ended is asked for again.
+            (None, _) | (Some(_), None) => Some((sent_at, clock)),
+        };
     }
 }
 

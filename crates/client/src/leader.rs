@@ -4,14 +4,14 @@
 //! that fails for a passing reason is simply sent again, after all known coordinators have been asked which of them leads.
 //! Each try also quotes the leader's clock, so that it does no harm however late it arrives.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Busy, Invalid, NotFound, NotLeader, Unauthenticated, Unavailable};
-use phantom_api::{COMMAND_HEADER, DOUBT_HEADER, Error, MOMENT_HEADER, Moment, Result};
+use phantom_api::{COMMAND_HEADER, DOUBT_HEADER, Doubt, Error, MOMENT_HEADER, Moment, Result};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, RequestBuilder, Url};
 use tokio::time::{Instant, sleep};
@@ -47,18 +47,30 @@ struct Known {
 /// What the tries of one command share.
 pub struct Tries {
     key: String,
-    /// No try can have decided the command before this moment, and none at all if there is none.
-    in_doubt_since: Option<Moment>,
+    doubt: Doubt,
+    /// The time since the command began, as of its latest try.
+    clock: Duration,
+    clock_read_at: (Instant, SystemTime),
 }
 
 impl Tries {
     pub fn of_new_command() -> Self {
-        Self { key: fresh_key(), in_doubt_since: None }
+        let clock_read_at = (Instant::now(), SystemTime::now());
+        Self { key: fresh_key(), doubt: Doubt::default(), clock: Duration::ZERO, clock_read_at }
+    }
+
+    /// The monotonic clock stands still while its machine sleeps, and the other may be put back. So the faster one counts.
+    fn read_clock(&mut self) {
+        let (instant, time) = (Instant::now(), SystemTime::now());
+        let (last_instant, last_time) = std::mem::replace(&mut self.clock_read_at, (instant, time));
+        self.clock += (instant - last_instant).max(time.duration_since(last_time).unwrap_or_default());
     }
 
     /// A leader of an earlier release tells no moment.
-    fn label(&self, mut request: RequestBuilder, now: Option<Moment>) -> RequestBuilder {
-        for (header, moment) in [(MOMENT_HEADER, now), (DOUBT_HEADER, self.in_doubt_since)] {
+    fn label(&mut self, mut request: RequestBuilder, now: Option<Moment>) -> RequestBuilder {
+        self.read_clock();
+        let since = now.and_then(|now| self.doubt.since(now, self.clock));
+        for (header, moment) in [(MOMENT_HEADER, now), (DOUBT_HEADER, since)] {
             if let Some(moment) = moment {
                 request = request.header(header, moment.to_string());
             }
@@ -66,14 +78,9 @@ impl Tries {
         request.header(COMMAND_HEADER, &self.key)
     }
 
-    /// Takes in how a try came out that was sent at this moment.
+    /// Takes in how the try came out that was last labelled, with this moment.
     fn note(&mut self, sent_at: Moment, answer: &Result<Bytes>) {
-        self.in_doubt_since = match answer {
-            // Only a load or an export that has not ended is asked for again.
-            Ok(_) => Some(sent_at),
-            Err(failure) if failure.kind == Busy => self.in_doubt_since,
-            Err(_) => Some(self.in_doubt_since.unwrap_or(sent_at).covering(sent_at)),
-        };
+        self.doubt.note(sent_at, self.clock, answer.as_ref().err().map(|failure| failure.kind));
     }
 }
 
@@ -141,7 +148,7 @@ impl Coordinators {
                 Err(failure) => failure,
                 Ok((url, now)) => {
                     let mut request = self.http.request(method.clone(), format!("{url}{path}"));
-                    if let Some(tries) = &tries {
+                    if let Some(tries) = &mut tries {
                         request = tries.label(request, now);
                     }
                     let answer = self.send(request, &url, body.clone(), is_slow).await;

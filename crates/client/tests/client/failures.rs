@@ -168,6 +168,27 @@ async fn each_try_says_when_it_was_sent_and_since_when_its_command_is_in_doubt()
 }
 
 #[tokio::test]
+async fn a_leader_on_a_blank_catalogue_does_not_make_a_command_as_old_as_the_cluster() {
+    const A_DAY: u64 = 24 * 3600 * 1000;
+    for moments in [["1-86400000", "2-5", "3-86400100"], ["2-5", "2-105", "3-86400100"]] {
+        let doubts = Arc::new(Mutex::new(Vec::new()));
+        let seen = doubts.clone();
+        let leader = peer(move |request| {
+            let mut doubts = seen.lock();
+            if request.contains("/readyz") {
+                return Act::Ready(moments[doubts.len()]);
+            }
+            let since = request.lines().find_map(|line| line.strip_prefix(DOUBT_HEADER)?.strip_prefix(": "));
+            doubts.push(since.map(|since| since.parse::<phantom_api::Moment>().unwrap()));
+            if doubts.len() < moments.len() { Act::HangUp } else { Act::Answer("null".into()) }
+        });
+        client(&[&leader.await]).remove_graph("g").await.unwrap();
+        let since = doubts.lock()[2].unwrap();
+        assert!((A_DAY - 600_000..=A_DAY).contains(&since.uptime), "{since}");
+    }
+}
+
+#[tokio::test]
 async fn a_frozen_coordinator_does_not_hide_the_leader() {
     let frozen = peer(|_| Act::Freeze).await;
     let leader = peer(|_| healthy()).await;

@@ -123,6 +123,27 @@ fn a_client_that_has_slept_until_its_receipt_left_no_trace_is_told_so_by_the_nex
 }
 
 #[test]
+fn a_try_on_a_blank_catalogue_neither_fails_a_command_nor_lets_it_take_effect_twice() {
+    for (was_taken, flooded, expected) in
+        [(false, 0, Ok(true)), (true, 0, Ok(false)), (true, 300, Err(ErrorKind::Conflict))]
+    {
+        let mut rig = Rig::new(3, None);
+        rig.now += Duration::from_secs(90 * 24 * 3600);
+        rig.act(Cluster::stamp);
+        let mut doubt = api::Doubt::default();
+        let (first, since) = first_try(&mut rig, "it", Subject::Submission);
+        doubt.note(since, rig.now, Some(ErrorKind::Unavailable));
+        assert!(!was_taken || send(&mut rig, &first) == Ok(true));
+        flood(&mut rig, "", 0..flooded, Subject::Submission);
+        doubt.note(Moment { term: 0, uptime: 5 }, rig.now, Some(ErrorKind::Unavailable));
+        rig.hand_over();
+        let since = doubt.since(now(&mut rig), rig.now).unwrap();
+        let again = retry(&mut rig, "it", Subject::Submission, since);
+        assert_eq!(send(&mut rig, &again), expected);
+    }
+}
+
+#[test]
 fn other_commands_cast_no_doubt_on_one_whose_try_was_lost() {
     let mut rig = Rig::new(3, None);
     let since = now(&mut rig);
