@@ -153,12 +153,17 @@ impl Coordinator {
                     Ok(planned) => planned.map_err(invalid)?,
                     Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
                 };
-            let take =
-                |cluster: &mut Cluster| cluster.take_load(request, planned, mirroring.unwrap_or_default());
-            if let Some(graph) = leadership.ask(take).await? {
-                let status = |view: View| snapshots::repeat_status(view, graph.clone());
-                leadership.wait(patience, |view| matches!(status(view), Load::Done { .. })).await;
-                return leadership.query(|view, _| Ok(status(view))).await;
+            let take = |cluster: &mut Cluster| {
+                let graph = cluster.take_load(request, planned, mirroring.unwrap_or_default())?;
+                Ok(graph.map(|graph| snapshots::repeat_status(cluster.view(), graph)))
+            };
+            if let Some(status) = leadership.ask(take).await? {
+                // A repeat that has to wait is decided by a later try.
+                let is_due = |view: View| snapshots::is_repeat_due(view, &request.load.name);
+                if !matches!(status, Load::Done { .. }) {
+                    leadership.wait(patience, is_due).await;
+                }
+                return Ok(status);
             }
         }
         let is_loading =

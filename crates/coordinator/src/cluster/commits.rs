@@ -86,10 +86,7 @@ impl Cluster {
         if let Ok(namesake) = self.tables.snapshots.named(&load.name) {
             let id = namesake.id();
             let made = Definition::of_load(load);
-            let is_durable = |object| {
-                !self.replication.lists(object) || self.replication.is_durable(object, &self.members)
-            };
-            let is_back = self.replication.objects_of(id).all(is_durable);
+            let is_back = snapshots::is_durable(self.view(), id);
             match snapshots::check_may_replace(self.view(), namesake, load.user.as_deref(), Some(&made)) {
                 // The name became the load's when that was accepted.
                 Err(_) => self.move_aside(id),

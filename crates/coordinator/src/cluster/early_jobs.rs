@@ -178,14 +178,7 @@ impl Cluster {
                 &mut self.cx,
             );
         }
-        let jobs = self.early_jobs(&load);
-        // Another leader may have planned the load that they were submitted to. None has an answer from that.
-        let proof = self.tables.snapshots[snapshot].origin.proof;
-        for batch in BTreeSet::from_iter(jobs.iter().map(|&id| self.tables.jobs[id].batch)) {
-            self.tables.jobs.set_input(batch, load.input.clone(), proof, &mut self.cx);
-        }
-        self.move_batches_of(&jobs, snapshot, false);
-        self.prepare_for_batch(snapshot, jobs.len());
+        let jobs = self.move_jobs_awaiting(&load.name, &load.input, snapshot);
         match load.preview {
             Some(preview) => preview
                 .held_reports
@@ -193,6 +186,24 @@ impl Cluster {
                 .for_each(|(run, node, event)| self.on_run_event(run, node, event)),
             None => jobs.into_iter().for_each(|id| self.enqueue_again(id)),
         }
+    }
+
+    /// Puts the jobs that await a load of this name and input on a `snapshot` that has been committed, and returns them.
+    pub(super) fn move_jobs_awaiting(
+        &mut self,
+        name: &str,
+        input: &Fingerprint,
+        snapshot: RunId,
+    ) -> Vec<JobId> {
+        let jobs = self.jobs_awaiting(name, input);
+        // Another leader may have planned the load that they were submitted to. None has an answer from that.
+        let proof = self.tables.snapshots[snapshot].origin.proof;
+        for batch in BTreeSet::from_iter(jobs.iter().map(|&id| self.tables.jobs[id].batch)) {
+            self.tables.jobs.set_input(batch, input.clone(), proof, &mut self.cx);
+        }
+        self.move_batches_of(&jobs, snapshot, false);
+        self.prepare_for_batch(snapshot, jobs.len());
+        jobs
     }
 
     /// Has the jobs that use this one, which has no result, fail now and not when their load ends. A rerun of their batch

@@ -8,6 +8,7 @@ use tracing::info;
 
 use super::Cluster;
 use crate::definition::Definition;
+use crate::fingerprint::Fingerprint;
 use crate::ids::LoadKey;
 use crate::queries::interrupted;
 use crate::queries::snapshots::{self, Holder};
@@ -16,6 +17,8 @@ use crate::work::Follower;
 
 impl Cluster {
     /// Begins a load, has it follow the same one under another key, or returns the snapshot that it would make.
+    ///
+    /// A repeat is decided only once that snapshot is durable. Until then each try is taken anew, and loads it afresh if it is lost.
     pub fn take_load(
         &mut self,
         request: &Request,
@@ -48,13 +51,29 @@ impl Cluster {
                 check_is_same(Definition::of_snapshot(snapshot), snapshot.graph.user.as_deref())
                     .map_err(|difference| snapshots::name_is_taken(self.view(), snapshot, difference))?;
                 let id = snapshot.id();
+                let input = planned.fingerprint.loaded_by(snapshot.graph.user.as_deref());
                 self.check(super::Access::Write)?;
                 self.tables.snapshots.note_repeat(id, user, &mut self.cx);
-                self.note_outcome(request.ticket.as_ref(), Ok(id.0.to_string()));
+                if snapshots::is_durable(self.view(), id) {
+                    self.note_outcome(request.ticket.as_ref(), Ok(id.0.to_string()));
+                }
+                self.end_interrupted_reloads(id, &input);
                 self.stamp();
                 let graph = snapshots::graph(self.view(), &self.tables.snapshots[id], user);
                 Ok(Some(Graph { warnings: planned.source.warnings().to_vec(), ..graph }))
             }
+        }
+    }
+
+    /// Ends an earlier leader's loads that would make a `snapshot` again from this `input`, and has their jobs run on it.
+    fn end_interrupted_reloads(&mut self, snapshot: RunId, input: &Fingerprint) {
+        let name = self.tables.snapshots[snapshot].graph.name.clone();
+        let reloads = interrupted::named(self.view(), &name, None).filter(|load| load.input == *input);
+        for id in Vec::from_iter(reloads.map(|load| load.id)) {
+            self.tables.loads.take(id, &mut self.cx);
+        }
+        for id in self.move_jobs_awaiting(&name, input, snapshot) {
+            self.enqueue_again(id);
         }
     }
 

@@ -150,17 +150,24 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
 
 /// How far a load is that repeats a snapshot. Like any other, it is done only when that is on two machines.
 pub fn repeat_status(view: View, graph: Graph) -> api::Load {
-    let View { replication, members, .. } = view;
-    let lacks_a_copy = |id| {
-        let mut objects = replication.objects_of(id).filter(|&object| replication.lists(object));
-        view.presence_of(id) == Presence::Here
-            && objects.any(|object| !replication.is_durable(object, members))
-    };
-    if view.tables.snapshots.named(&graph.name).is_ok_and(|snapshot| lacks_a_copy(snapshot.id())) {
+    if view.tables.snapshots.named(&graph.name).is_ok_and(|snapshot| !is_durable(view, snapshot.id())) {
         let reason = "the snapshot is there, and the load waits until all of it is on two machines again";
         return api::Load::Loading { progress: 1.0, waiting: Some(reason.into()) };
     }
     api::Load::Done { graph }
+}
+
+/// Whether a repeat that waits for the snapshot of this name can now succeed, or must load it afresh.
+pub fn is_repeat_due(view: View, name: &str) -> bool {
+    let id = view.tables.snapshots.named(name).ok().map(SnapshotRecord::id);
+    id.is_none_or(|id| is_durable(view, id) || view.presence_of(id) != Presence::Here)
+}
+
+/// Whether all of a snapshot would survive any one machine or rack.
+pub fn is_durable(view: View, snapshot: RunId) -> bool {
+    let View { replication, members, .. } = view;
+    let mut objects = replication.objects_of(snapshot).filter(|&object| replication.lists(object));
+    objects.all(|object| replication.is_durable(object, members))
 }
 
 /// The load that the request with this key began, or follows.
@@ -247,7 +254,11 @@ fn made_by(view: View, request: &LoadRequest, outcome: Result<String>) -> Result
     let user = request.user.as_deref();
     let snapshot = outcome?.parse().ok().and_then(|id| view.tables.snapshots.get(RunId(id)));
     let listed = snapshot.filter(|it| !it.removed && rights::to_snapshot(view, user, it).is_some());
-    listed.map(|snapshot| graph(view, snapshot, user)).ok_or_else(|| removed_again(&request.name))
+    let snapshot = listed.ok_or_else(|| removed_again(&request.name))?;
+    if view.presence_of(snapshot.id()) > Presence::Away {
+        return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));
+    }
+    Ok(graph(view, snapshot, user))
 }
 
 /// What the client of a load is told, if the snapshot is gone before it has heard of it.

@@ -86,6 +86,57 @@ fn a_lost_snapshot_is_loaded_afresh() {
 }
 
 #[test]
+fn a_repeat_that_waits_for_a_second_copy_loads_afresh_once_the_first_is_lost_too() {
+    let mut rig = Rig::new(4, None);
+    let ticket = super::commands::ticket("", 0, crate::tables::Subject::Load);
+    let request = Request { ticket: Some(ticket), ..of_g("second") };
+    rig.held_repairs = Some(Vec::new());
+    rig.kill(0);
+    let graph = rig.ask_for_load(&request).unwrap().unwrap();
+    rig.kill(2);
+    for _ in 0..10 {
+        let status = snapshots::repeat_status(rig.cluster.view(), graph.clone());
+        assert!(matches!(status, api::Load::Loading { .. }));
+        rig.wait(1);
+    }
+    assert!(rig.ask_for_load(&request).unwrap().is_none());
+    assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Done { graph })) if !graph.lost));
+}
+
+#[test]
+fn a_repeat_whose_answer_was_lost_does_not_succeed_on_a_snapshot_that_has_been_lost_since() {
+    let mut rig = Rig::new(4, None);
+    let ticket = super::commands::ticket("", 0, crate::tables::Subject::Load);
+    let request = Request { ticket: Some(ticket), ..of_g("second") };
+    rig.ask_for_load(&request).unwrap().unwrap();
+    rig.kill(0);
+    rig.kill(2);
+    rig.wait(10);
+    assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Loading { .. }))));
+    rig.start_with_empty_disk(0);
+    rig.start_with_empty_disk(2);
+    rig.wait(70);
+    assert_eq!(rig.cluster.load_status(&request).unwrap_err().kind, api::ErrorKind::Lost);
+}
+
+#[test]
+fn a_repeat_starts_the_batch_that_awaited_a_reload_under_the_last_leader() {
+    let mut rig = Rig::new(4, None);
+    rig.kill(0);
+    rig.kill(2);
+    rig.wait(10);
+    rig.loads_hang = true;
+    assert!(rig.ask_for_load(&of_g("reload")).unwrap().is_none());
+    rig.submit_within(60, None).unwrap();
+    rig.hand_over();
+    rig.wait(1);
+    assert!(rig.ask_for_load(&of_g("from the top")).unwrap().is_some());
+    assert!(rig.cluster.load_statuses().is_empty());
+    rig.finish();
+    assert_eq!(rig.job(1).state, JobState::Done);
+}
+
+#[test]
 fn a_repeat_follows_a_load_that_still_runs_and_is_cancelled_with_it() {
     let mut rig = Rig::new(2, None);
     rig.loads_hang = true;
