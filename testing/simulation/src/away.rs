@@ -33,7 +33,7 @@ pub fn away_storm(seed: u64) -> Result<Tally> {
         network_model: NetworkModel { latency, delay_probability: 0.0, replay_probability: 0.02 },
         is_restless: false,
     };
-    let world = World::new(shape, SmallRng::from_rng(&mut random));
+    let world = World::new(shape, SmallRng::from_rng(&mut random)).aged(seed)?;
     let mut errands = Errands::begin(Client::new(world, Calm), spec(), random)?;
     let client = errands.client();
     let storm = seed.is_multiple_of(2).then(|| Storm::new(&mut client.world));

@@ -2,12 +2,13 @@
 //!
 //! The client also drives the simulation: time passes, and faults are injected, only while it waits.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
-use phantom_api::{self as api, Blob, Blobs, ErrorKind, Service};
+use phantom_api::{self as api, Blob, Blobs, Command, Doubt, ErrorKind, Service, Timing};
 use phantom_coordinator::Coordinator;
 use rand::Rng;
 
@@ -48,8 +49,45 @@ impl Client {
         T: Send + 'static,
         F: Future<Output = api::Result<T>> + Send + 'static,
     {
+        self.repeat(|coordinator, _| call(coordinator))
+    }
+
+    /// As [`Self::call`]. On an aged cluster, the tries are those of one command, and quote the leader's clock.
+    pub fn command<T, F>(&mut self, call: impl Fn(Arc<dyn Service>) -> F) -> Result<api::Result<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = api::Result<T>> + Send + 'static,
+    {
+        if !self.world.is_aged {
+            return self.call(|coordinator| call(Arc::new(coordinator)));
+        }
+        let key = self.world.random.random::<u64>().to_string();
+        let mut doubt = Doubt::default();
+        self.repeat(|coordinator, clock| {
+            let lead = coordinator.check_lead().now_or_never().expect("a coordinator knows whether it leads");
+            let attempt = lead.map(|sent_at| {
+                let in_doubt_since = doubt.since(sent_at, clock).unwrap_or(sent_at).covering(sent_at);
+                // There is another try only if this one is not answered.
+                doubt.note(sent_at, clock, Some(ErrorKind::Unavailable));
+                let timing = Some(Timing { sent_at, in_doubt_since });
+                call(Arc::new(coordinator).for_command(Command {
+                    caller: String::new(),
+                    key: key.clone(),
+                    timing,
+                }))
+            });
+            async move { attempt?.await }
+        })
+    }
+
+    /// Each try is also given the time.
+    fn repeat<T, F>(&mut self, mut call: impl FnMut(Coordinator, Duration) -> F) -> Result<api::Result<T>>
+    where
+        T: Send + 'static,
+        F: Future<Output = api::Result<T>> + Send + 'static,
+    {
         loop {
-            match self.call_once(&call)? {
+            match self.call_once(&mut call)? {
                 Some(Err(error)) if matches!(error.kind, ErrorKind::NotLeader | ErrorKind::Unavailable) => {}
                 Some(_) if self.world.random.random_ratio(1, 8) => continue,
                 Some(answer) => return Ok(answer),
@@ -86,7 +124,10 @@ impl Client {
     }
 
     /// Returns `None` if the preferred coordinator is down or does not answer in time.
-    fn call_once<T: Send + 'static, F>(&mut self, call: impl Fn(Coordinator) -> F) -> Result<Option<T>>
+    fn call_once<T: Send + 'static, F>(
+        &mut self,
+        mut call: impl FnMut(Coordinator, Duration) -> F,
+    ) -> Result<Option<T>>
     where
         F: Future<Output = T> + Send + 'static,
     {
@@ -94,7 +135,10 @@ impl Client {
         let Role::Coordinator(coordinator) = &process.role else {
             unreachable!("it is a coordinator's host")
         };
-        let task = process.host.runtime.spawn(call(coordinator.clone()));
+        let task = {
+            let _entered = process.host.runtime.enter();
+            tokio::spawn(call(coordinator.clone(), self.world.now()))
+        };
         let deadline = self.world.now() + CALL_TIMEOUT;
         while !task.is_finished() && self.world.now() < deadline {
             self.step()?;

@@ -46,7 +46,8 @@ pub fn operator_storm(seed: u64) -> Result<Tally> {
         },
         is_restless: random.random_ratio(1, 3),
     };
-    let mut world = World::with_sites(shape, vec![None; machines], sites, SmallRng::from_rng(random));
+    let mut world =
+        World::with_sites(shape, vec![None; machines], sites, SmallRng::from_rng(random)).aged(seed)?;
     world.notices_every_loss = true;
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;

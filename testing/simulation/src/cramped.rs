@@ -58,7 +58,7 @@ pub fn cramped_storm(seed: u64) -> Result<Tally> {
     info!(?shape, ?limits, ?spec);
     let batches = batches(&spec)?;
 
-    let world = World::with_limits(shape, limits, SmallRng::from_rng(random));
+    let world = World::with_limits(shape, limits, SmallRng::from_rng(random)).aged(seed)?;
     let mut workload = Workload::begin(Client::new(world, Ambush::Over), spec, "partial", &batches.concat())?;
     let world = &mut workload.client.world;
     workload.client.adversary = match seed.is_multiple_of(4) {
@@ -94,7 +94,7 @@ pub fn loss_when_cramped(seed: u64) -> Result<Tally> {
     let mut batches = batches(&spec)?;
     let jobs = batches.swap_remove(seed as usize % batches.len());
 
-    let world = World::with_limits(shape, vec![Some(limit); 3], SmallRng::from_rng(random));
+    let world = World::with_limits(shape, vec![Some(limit); 3], SmallRng::from_rng(random)).aged(seed)?;
     let mut workload = Workload::begin(Client::new(world, Loss::Over), spec, "partial", &jobs)?;
     workload.watch_checkpoints();
     workload.client.adversary = Box::new(Loss::Before(work_after(&mut workload.client.world, 150)));

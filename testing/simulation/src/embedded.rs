@@ -124,7 +124,7 @@ impl Ledger {
         let catalogue = Catalogue::new(world.backend.lock().memory.clone());
         Host::new().runtime.block_on(async {
             phantom_coordinator::prepare_restore(&mut backup.contents, &catalogue.peek().await?);
-            catalogue.restore(backup, UNIX_EPOCH + START + world.now()).await
+            catalogue.restore(backup, UNIX_EPOCH + START + world.date()).await
         })?;
         self.jobs = jobs;
         self.images.clear();

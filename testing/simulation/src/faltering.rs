@@ -46,7 +46,8 @@ fn falter(seed: u64, must_have_caught_up: bool) -> Result<Tally> {
         network_model: NetworkModel { latency, delay_probability: 0.0, replay_probability: 0.02 },
         is_restless: random.random_ratio(1, 3),
     };
-    let world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
+    let world =
+        World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random)).aged(seed)?;
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
     workload.client.wait(RECOVERY)?;

@@ -44,7 +44,8 @@ pub(crate) fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mu
     let mut workload =
         Workload::begin(Client::new(world, Calm), Spec::new(Model::Rmat, 500), "partial", &jobs)?;
     workload.run(&jobs, None, true, false, None)?;
-    Ok(workload.client)
+    let Client { world, adversary, preferred } = workload.client;
+    Ok(Client { world: world.aged(seed)?, adversary, preferred })
 }
 
 /// Restarts each coordinator with a clock that has stepped by up to two days, in either direction.
@@ -84,7 +85,7 @@ pub(crate) fn submission(key: &str) -> Result<Submission> {
 
 pub(crate) fn submit(client: &mut Client, key: &str) -> Result<()> {
     let submission = submission(key)?;
-    client.call(|service| {
+    client.command(|service| {
         let submission = submission.clone();
         async move { service.submit(submission).await }
     })??;

@@ -3,7 +3,7 @@
 //! The coordinators, nodes, engine, transport and storage are the real ones. Only what lies beneath them is
 //! simulated: the `network`, the disks, the `store` that stands in for etcd, and the clock.
 //!
-//! - The `world` holds every process, each a `host`, and advances their clocks in turn.
+//! - The `world` holds every process, each a `host`, and advances their clocks in turn. Some seeds first give it an `age`.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
 //! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
@@ -16,6 +16,7 @@
 //! cargo run --release -p phantom-simulation -- --replay 42
 //! ```
 
+mod age;
 mod away;
 mod client;
 mod copies;
@@ -49,6 +50,7 @@ mod windows;
 mod workload;
 mod world;
 
+pub use age::FIRST_AGED_SEED;
 pub use away::away_storm;
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};

@@ -69,7 +69,7 @@ fn night(seed: u64, limited: Limited, healthy_load_time: Option<Duration>) -> Re
     let moment = random.random_range(0.0..1.0f64).powf(pick(random, [1.0, 0.2]));
     let crash_at = Rc::new(Cell::new(None));
     let adversary = CrashOnce { host, crash_at: crash_at.clone(), outage, back_at: None };
-    let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary);
+    let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)).aged(seed)?, adversary);
     client.wait(Duration::from_secs(15))?;
     match limited {
         Limited::Links => {

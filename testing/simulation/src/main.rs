@@ -16,7 +16,7 @@ struct Args {
     /// How many seeds to run.
     #[arg(default_value_t = 100)]
     seeds: u64,
-    /// The first of them.
+    /// The first of them. From 1000000 on, a cluster has run for between five minutes and a year before its faults begin.
     #[arg(long, default_value_t = 0)]
     from: u64,
     /// Runs only this seed, and prints what every process logs.

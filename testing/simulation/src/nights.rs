@@ -59,7 +59,7 @@ pub fn night_storm(seed: u64) -> Result<Tally> {
     (0..DAYS).try_for_each(|day| write_day(folder.path(), day, random))?;
     (0..ACCOUNT_FILES).try_for_each(|file| write_accounts(folder.path(), file, 0, random))?;
 
-    let mut world = World::new(shape, SmallRng::from_rng(random));
+    let mut world = World::new(shape, SmallRng::from_rng(random)).aged(seed)?;
     let storm = Storm::new(&mut world);
     let jobs = batch()?;
     let (request, graph) = night(&files, 0, &jobs)?;

@@ -25,7 +25,7 @@ use crate::world::{Shape, Site, World};
 /// away and replaced. No job may fail.
 pub fn rack_storm(seed: u64, one_boots_late: bool) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let mut workload = begin(random, false, one_boots_late)?;
+    let mut workload = begin(seed, random, false, one_boots_late)?;
     while !workload.client.adversary.is_finished() {
         run_batch(&mut workload, random)?;
         workload.client.wait(Duration::from_millis(pick(random, [0, 0, 20_000])))?;
@@ -37,7 +37,7 @@ pub fn rack_storm(seed: u64, one_boots_late: bool) -> Result<Tally> {
 /// be in one rack only, and the others must make up for it unaided.
 pub fn rack_lost_for_good(seed: u64, one_boots_late: bool) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let mut workload = begin(random, true, one_boots_late)?;
+    let mut workload = begin(seed, random, true, one_boots_late)?;
     workload.client.world.must_span_racks = true;
     workload.client.world.notices_every_loss = true;
     while !workload.client.adversary.is_finished() {
@@ -68,7 +68,7 @@ pub fn spec() -> Spec {
     Spec::new(Model::Payments, 2000)
 }
 
-fn begin(random: &mut SmallRng, is_for_good: bool, one_boots_late: bool) -> Result<Workload> {
+fn begin(seed: u64, random: &mut SmallRng, is_for_good: bool, one_boots_late: bool) -> Result<Workload> {
     let racks = random.random_range(if is_for_good { 3..=4 } else { 2..=4 });
     let mut sites = Vec::new();
     for rack in 0..racks {
@@ -87,7 +87,8 @@ fn begin(random: &mut SmallRng, is_for_good: bool, one_boots_late: bool) -> Resu
         },
         is_restless: random.random_ratio(1, 3),
     };
-    let mut world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
+    let mut world =
+        World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random)).aged(seed)?;
     let faults_left = if is_for_good { 1 } else { random.random_range(1..=5) };
     let mut undos = Vec::new();
     // One rack boots during the load or after it, if two others are sure to be up or need not be.

@@ -35,7 +35,8 @@ pub fn restart_storm(seed: u64) -> Result<Tally> {
         network_model: NetworkModel { latency: 60, delay_probability: 0.0, replay_probability: 0.02 },
         is_restless: false,
     };
-    let world = World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random));
+    let world =
+        World::with_sites(shape, vec![None; shape.nodes], sites, SmallRng::from_rng(random)).aged(seed)?;
     let is_raging = Rc::new(Cell::new(false));
     let gap = Duration::from_secs(random.random_range(8..=14));
     let storm = Restarts { is_raging: is_raging.clone(), gap, last: Duration::ZERO };

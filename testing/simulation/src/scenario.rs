@@ -129,7 +129,7 @@ fn storm_on(
     info!(?shape, ?spec, mirroring);
     let job_pools = pools(&spec)?;
 
-    let mut world = World::new(shape, SmallRng::from_rng(random));
+    let mut world = World::new(shape, SmallRng::from_rng(random)).aged(seed)?;
     let storm = Storm::new(&mut world);
     let client = if setting == Setting::SickDisks {
         let storm = SickStorm::new(storm, &mut world);

@@ -33,7 +33,7 @@ const GLANCE: Duration = Duration::from_millis(20);
 /// try, and those after it are evaluated for each.
 macro_rules! call {
     ($workload:ident.$method:ident($($argument:ident),* $(; $($rest:expr),*)?)) => {
-        $workload.client.call(|service| {
+        $workload.client.command(|service| {
             $(let $argument = Clone::clone(&$argument);)*
             async move { service.$method($($argument,)* $($($rest),*)?).await }
         })

@@ -84,6 +84,11 @@ pub struct World {
     /// For how long such a coordinator keeps results, if not for ever.
     pub keep_results: Option<Duration>,
     pub operator: Operator,
+    /// Whether the cluster has been [aged](Self::aged).
+    pub is_aged: bool,
+    /// How much of the network's time that took, and how far it has put the clocks forward.
+    pub uncounted: Duration,
+    pub leapt: Duration,
 }
 
 pub struct Running {
@@ -133,13 +138,21 @@ impl World {
             clock_error: Duration::ZERO,
             keep_results: None,
             operator: Operator::default(),
+            is_aged: false,
+            uncounted: Duration::ZERO,
+            leapt: Duration::ZERO,
         };
         world.hosts().for_each(|host| world.start(host));
         world
     }
 
     pub fn now(&self) -> Duration {
-        self.network.lock().now
+        self.network.lock().now - self.uncounted
+    }
+
+    /// What a right wall clock reads.
+    pub fn date(&self) -> Duration {
+        self.network.lock().now + self.leapt
     }
 
     pub fn hosts(&self) -> Range<HostId> {
@@ -187,7 +200,7 @@ impl World {
     /// node has refused a checkpoint: all have the same build, so a leader must have resumed a pass as it never was.
     pub fn step(&mut self) -> Result<()> {
         let due = self.network.lock().deliver();
-        let step = due.map_or(LONGEST_STEP, |due| due.saturating_sub(self.now()));
+        let step = due.map_or(LONGEST_STEP, |due| due.saturating_sub(self.network.lock().now));
         let step = step.clamp(SHORTEST_STEP, LONGEST_STEP);
         for host in self.hosts() {
             let _span = info_span!("", at = ?self.now(), host).entered();
@@ -298,7 +311,7 @@ impl World {
             abandoned_term: 0,
             is_restless: self.shape.is_restless,
             seed,
-            started_at: (self.now() + self.clock_error).as_millis() as u64,
+            started_at: (self.date() + self.clock_error).as_millis() as u64,
         };
         let catalogue =
             Catalogue::new(Link { member: endpoint.host.into(), endpoint, backend: self.backend.clone() });

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
 use phantom_api::ErrorKind::{Busy, Conflict, Lost};
-use phantom_api::{self as api, Export, ExportRequest, JobId, JobState, JobStatus, LoadRequest, Service};
+use phantom_api::{self as api, Export, ExportRequest, JobId, JobState, JobStatus, LoadRequest};
 use phantom_format::jobs::Job;
 use phantom_generate::Spec;
 use rand::Rng;
