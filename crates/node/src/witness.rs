@@ -13,6 +13,7 @@ use crate::leader::CLUSTER;
 /// The names under which the disk remembers the latest stamp and the milestones.
 const STAMP: &str = "stamp";
 const REVOCATION: &str = "revocation";
+const LATEST_DRAIN: &str = "latest_drain";
 const LAST_ID: &str = "last_id";
 const ROLL: &str = "roll";
 /// It is zero until the cluster is used. A disk that has a stamp without it is from before it was noted.
@@ -57,6 +58,7 @@ impl Witness {
             revocation: store.number(REVOCATION).map(RunId),
             last_id: store.number(LAST_ID).unwrap_or(0),
             roll: store.number(ROLL).map(Roll).unwrap_or_default(),
+            drain: store.number(LATEST_DRAIN).map(RunId),
         }
     }
 
@@ -89,7 +91,16 @@ impl Witness {
             let _turn = self.writing.lock().await;
             store
                 .remove_numbers(&[
-                    CLUSTER, STAMP, KEPT, REVOCATION, LAST_ID, FIRST_USE, ROLL, DRAINED_AT, DRAINED_AS,
+                    CLUSTER,
+                    STAMP,
+                    KEPT,
+                    REVOCATION,
+                    LAST_ID,
+                    FIRST_USE,
+                    ROLL,
+                    LATEST_DRAIN,
+                    DRAINED_AT,
+                    DRAINED_AS,
                 ])
                 .await?;
             *self.stamp.lock() = None;
@@ -109,8 +120,10 @@ impl Witness {
         store.raise(FIRST_USE, milestones.first_use.unwrap_or(0)).await?;
         store.raise(LAST_ID, milestones.last_id).await?;
         store.raise(ROLL, milestones.roll.0).await?;
-        if let Some(revocation) = milestones.revocation {
-            store.raise(REVOCATION, revocation.0).await?;
+        for (name, milestone) in [(REVOCATION, milestones.revocation), (LATEST_DRAIN, milestones.drain)] {
+            if let Some(RunId(number)) = milestone {
+                store.raise(name, number).await?;
+            }
         }
         let Some(stamp) = *self.stamp.lock() else { return Ok(()) };
         store.raise(STAMP, stamp.0).await

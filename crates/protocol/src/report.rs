@@ -87,6 +87,8 @@ pub struct Milestones {
     pub last_id: u64,
     /// The latest count of the nodes.
     pub roll: Roll,
+    /// The last stamp before the latest drain ended.
+    pub drain: Option<RunId>,
 }
 
 /// How many nodes could vote, as of some change of those nodes or of the voters. A later one is greater.

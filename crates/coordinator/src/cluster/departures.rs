@@ -2,6 +2,8 @@
 //! whatever starts it again does not bring it back.
 
 use phantom_api::{ErrorKind, Result};
+use phantom_protocol::NodeHello;
+use tracing::warn;
 
 use super::Cluster;
 use crate::ids::NodeId;
@@ -27,6 +29,7 @@ impl Cluster {
                     return Err(ErrorKind::Unavailable.because(format!("{name} has yet to lose its vote")));
                 }
                 self.members.call_drained(name, &mut self.cx);
+                self.tables.root.note_drain();
             }
             (None, Some(Departure::Drained)) => self.check_has_not_returned(name)?,
             (None, None) => {
@@ -36,6 +39,20 @@ impl Cluster {
         }
         self.update_ring();
         Ok(())
+    }
+
+    /// A node that was down when it was drained was never told, and a restored catalogue may not know either. The other nodes
+    /// know only when the drain was, so every folder that has been away since then is drained.
+    pub(super) fn repeat_forgotten_drains(&mut self, hello: &NodeHello) {
+        for name in self.tables.root.learn_of_drains(hello, &mut self.cx) {
+            if let Some(node) = self.members.roster().named(&name) {
+                warn!(
+                    node = name,
+                    "a node has been away since a drain that a restore forgot, so it is drained"
+                );
+                self.members.start_draining(node, &mut self.cx);
+            }
+        }
     }
 
     fn check_has_not_returned(&self, name: &str) -> Result<()> {
@@ -107,6 +124,9 @@ impl Cluster {
 
     /// Takes a node out of the cluster. The caller then updates the ring.
     pub(super) fn retire(&mut self, node: NodeId, departure: Departure) {
+        if departure == Departure::Drained && self.members.roster().is_draining(node) {
+            self.tables.root.note_drain();
+        }
         self.replication.forget_node(node);
         self.members.retire(node, departure, self.tables.root.latest_stamp(), &mut self.cx);
         // It must be sent no later stamp.

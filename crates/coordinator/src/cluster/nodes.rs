@@ -140,6 +140,7 @@ impl Cluster {
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();
         }
+        self.repeat_forgotten_drains(hello);
         self.admit_to_history(node, hello);
         // Only the catalogue knows from now on that it was blank, and the keepers get no write before a stamp.
         if self.members.roster().awaits_repair(node) && self.history.is_sound() {

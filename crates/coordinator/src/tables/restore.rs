@@ -23,6 +23,8 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
         let names = VotersRecord::rows(stored).map(|(name, _)| name).chain(nodes);
         backup.extend(names.map(|name| (name.clone(), stored[name].clone())));
         root.history.roll = replaced.history.roll;
+        root.history.drain = root.history.drain.max(replaced.history.drain);
+        root.history.forgotten_drain = root.history.forgotten_drain.max(replaced.history.forgotten_drain);
     }
     // The clock may have been ahead at an earlier restore, and is then no bound on the ids that were given out.
     root.jobs = root.jobs.max(replaced.jobs);

@@ -6,7 +6,7 @@
 //! The root names only the latest terms' stamps. Older ones, and those that a restore has replaced, get records of their own, by
 //! which a catalogue shows that it is a later state of one that has gone back however far.
 //!
-//! The nodes also keep some [`Milestones`], so that no old catalogue brings a token back or gives out an id again.
+//! The nodes also keep some [`Milestones`], so that no old catalogue brings a token or a drained node back, or gives out an id again.
 //!
 //! A catalogue that was restored from a backup is known to be old. The coordinator leads on it, but keeps the
 //! snapshots and outputs that it does not list until the operator gives them up. A catalogue whose root cannot be read
@@ -15,6 +15,7 @@
 //! A restore or an abandonment *closes* the terms before it, whose stamps are then not questioned. It is itself a write that draws
 //! a stamp, so the nodes can tell if it is forgotten. `--abandon-term` acts only on the catalogue that named that very term.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -46,6 +47,8 @@ pub struct Root {
     record: RootRecord,
     /// The term in which the catalogue was restored from a backup, until the operator abandons that term.
     restored_in: Option<Term>,
+    /// By name, the latest drain that each node's folder knew of when it joined this leader.
+    drains_heard: BTreeMap<String, Option<RunId>>,
 }
 
 impl Root {
@@ -96,7 +99,7 @@ impl Root {
             cx.write(unmark_as_restored());
         }
         cx.write(record.put());
-        Ok(Self { term, abandoned, record, restored_in })
+        Ok(Self { term, abandoned, record, restored_in, drains_heard: BTreeMap::new() })
     }
 
     /// The change that gives up the forgotten writes up to this stamp, if the operator has named its term.
@@ -161,6 +164,29 @@ impl Root {
         self.record.history.revocation = self.record.history.revocation.max(Some(cx.fresh_run()));
     }
 
+    /// Notes that the write which is being put together ends a drain. A stamp is then due.
+    pub fn note_drain(&mut self) {
+        self.record.history.drain = self.record.history.drain.max(self.latest_stamp());
+    }
+
+    /// Learns from a joining node of a drain that a restore has forgotten. Returns the nodes that may be the drained one, since
+    /// they have been away since before it.
+    pub fn learn_of_drains(&mut self, hello: &NodeHello, cx: &mut Context) -> Vec<String> {
+        if hello.cluster != Some(self.record.cluster) || hello.stamp.is_none() {
+            self.drains_heard.remove(&hello.process.id);
+            return Vec::new();
+        }
+        let heard = hello.milestones.drain;
+        if heard > self.record.history.drain {
+            self.record.history.drain = heard;
+            self.record.history.forgotten_drain = heard;
+            cx.write(self.record.put());
+        }
+        self.drains_heard.insert(hello.process.id.clone(), heard);
+        let forgotten = self.record.history.forgotten_drain;
+        self.drains_heard.extract_if(.., |_, heard| *heard < forgotten).map(|(name, _)| name).collect()
+    }
+
     /// Notes that the write which is being put together is for a client. A stamp must be drawn for it next.
     pub fn note_use(&mut self, cx: &Context) {
         self.record.first_use.get_or_insert(cx.timestamp().max(Milestones::LONG_AGO));
@@ -173,6 +199,7 @@ impl Root {
             revocation: history.revocation,
             last_id: jobs.max(batches),
             roll: history.roll,
+            drain: history.drain,
         }
     }
 
@@ -181,11 +208,12 @@ impl Root {
         self.record.history.roll = roll;
     }
 
-    /// Whether a restore, an abandonment or a revocation has yet to be followed by a stamp.
+    /// Whether a restore, an abandonment, a revocation or a drain has yet to be followed by a stamp.
     pub fn is_stamp_due(&self) -> bool {
         let latest = self.latest_stamp();
         let forgiven = self.record.history.closed.max(self.abandoned);
         latest < self.record.history.revocation
+            || self.record.history.drain.is_some_and(|drain| latest <= Some(drain))
             || (forgiven > Term(0) && latest.is_none_or(|stamp| stamp.term() <= forgiven))
     }
 

@@ -179,10 +179,8 @@ fn a_restore_into_an_empty_store_brings_back_no_drained_node_and_keeps_out_no_he
     assert_eq!(rig.cluster.status().voters.len(), 4);
 }
 
-/// An open bug: see `journal/bugs/restore-brings-drained-nodes-back.md`.
-#[test]
-#[should_panic = "it has joined again"]
-fn nor_one_that_has_been_down_since_before_its_drain() {
+/// The last node has been drained while it was down, and a backup from before that has been restored into an empty store.
+fn restored_after_a_dead_nodes_drain() -> Rig {
     let mut rig = Rig::new(4, None);
     let backup = rig.catalogue.clone();
     rig.kill(3);
@@ -190,11 +188,58 @@ fn nor_one_that_has_been_down_since_before_its_drain() {
     rig.act(|cluster| cluster.drain("n3")).unwrap();
     rig.wait(60);
     assert_eq!(rig.cluster.status().drained, ["n3"]);
-
     rig.cut_power(restored(backup, 50), 51, config());
-    rig.rejoin(0..4);
-    rig.wait(60);
-    assert_eq!(rig.cluster.status().drained, ["n3"], "it has joined again");
+    rig
+}
+
+#[test]
+fn nor_one_that_has_been_down_since_before_its_drain() {
+    for order in [[0, 1, 2, 3], [3, 0, 1, 2]] {
+        let mut rig = restored_after_a_dead_nodes_drain();
+        order.into_iter().for_each(|node| rig.rejoin(node..node + 1));
+        rig.wait(60);
+        assert_eq!(rig.cluster.status().drained, ["n3"], "it has joined again");
+    }
+}
+
+#[test]
+fn even_if_it_calls_only_a_later_leader_but_its_emptied_folder_stays() {
+    for is_emptied in [false, true] {
+        let mut rig = restored_after_a_dead_nodes_drain();
+        rig.rejoin(0..3);
+        rig.wait(60);
+        rig.change_leader();
+        rig.rejoin(0..3);
+        if is_emptied {
+            rig.start_with_empty_disk(3)
+        } else {
+            rig.rejoin(3..4)
+        }
+        rig.wait(60);
+        rig.hand_over();
+        rig.wait(60);
+        assert_eq!(rig.cluster.status().nodes.len(), 3 + usize::from(is_emptied));
+    }
+}
+
+#[test]
+fn a_drain_that_the_restored_catalogue_knows_of_costs_no_other_node_that_was_down() {
+    for can_read_the_store in [false, true] {
+        let mut rig = Rig::new(5, None);
+        let mut backup = rig.catalogue.clone();
+        rig.kill(4);
+        rig.wait(60);
+        rig.act(|cluster| cluster.drain("n3")).unwrap();
+        rig.wait(60);
+        match can_read_the_store {
+            true => crate::prepare_restore(&mut backup, &rig.catalogue),
+            false => backup = rig.catalogue.clone(),
+        }
+        rig.cut_power(restored(backup, 50), 51, config());
+        rig.rejoin(0..5);
+        rig.wait(60);
+        assert_eq!(rig.cluster.status().drained, ["n3"]);
+    }
 }
 
 #[test]

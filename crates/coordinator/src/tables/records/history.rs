@@ -39,6 +39,12 @@ pub struct History {
     /// See [`Milestones::roll`].
     #[serde(default)]
     pub roll: Roll,
+    /// See [`Milestones::drain`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub drain: Option<RunId>,
+    /// The latest of those that only the nodes have known of, since a restore went past it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forgotten_drain: Option<RunId>,
     /// The stamps that restores have gone past, until the operator gives their writes up.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub skipped: Vec<Range<RunId>>,
