@@ -21,29 +21,38 @@ pub const FIRST_AGED_SEED: u64 = 1_000_000;
 const YOUNGEST: Duration = Duration::from_secs(5 * 60);
 const OLDEST: Duration = Duration::from_secs(400 * 24 * 3600);
 
-impl World {
-    /// Has a sound cluster grow as old as its `seed` says. The world's own time does not count that.
-    pub fn aged(mut self, seed: u64) -> Result<Self> {
+impl Client {
+    /// Has a sound cluster grow as old as its `seed` says, with no faults. The world's own time does not count that.
+    pub fn age(&mut self, seed: u64) -> Result<()> {
         if seed < FIRST_AGED_SEED {
-            return Ok(self);
+            return Ok(());
         }
         let random = &mut SmallRng::seed_from_u64(seed);
         let age = YOUNGEST.mul_f64(OLDEST.div_duration_f64(YOUNGEST).powf(random.random()));
         info!(?age, "THE CLUSTER AGES");
-        let began_at = self.now();
-        self.is_aged = true;
-        let mut client = Client::new(self, Calm);
+        let began_at = self.world.now();
+        let adversary = std::mem::replace(&mut self.adversary, Box::new(Calm));
+        self.world.is_aged = true;
         // A leader that is replaced before it has written anything takes its uptime with it.
-        while write(&mut client)? < age {
-            client.world.leap(age);
+        while write(self)? < age {
+            self.world.leap(age);
         }
-        client.wait(4 * FAILURE_TIMEOUT)?;
-        let uptime = write(&mut client)?;
+        self.wait(4 * FAILURE_TIMEOUT)?;
+        let uptime = write(self)?;
         ensure!(uptime >= age, "the uptime has gone back from {age:?} to {uptime:?}");
-        let mut world = client.world;
-        world.uncounted += world.now() - began_at;
-        world.tally.add("clusters older than a day", (age.as_secs() > 24 * 3600).into());
-        Ok(world)
+        self.adversary = adversary;
+        self.world.uncounted += self.world.now() - began_at;
+        self.world.tally.add("clusters older than a day", (age.as_secs() > 24 * 3600).into());
+        Ok(())
+    }
+}
+
+impl World {
+    /// See [`Client::age`].
+    pub fn aged(self, seed: u64) -> Result<Self> {
+        let mut client = Client::new(self, Calm);
+        client.age(seed)?;
+        Ok(client.world)
     }
 
     /// Puts every clock forward at once, so that all timers fall due.

@@ -46,12 +46,12 @@ pub fn operator_storm(seed: u64) -> Result<Tally> {
         },
         is_restless: random.random_ratio(1, 3),
     };
-    let mut world =
-        World::with_sites(shape, vec![None; machines], sites, SmallRng::from_rng(random)).aged(seed)?;
+    let mut world = World::with_sites(shape, vec![None; machines], sites, SmallRng::from_rng(random));
     world.notices_every_loss = true;
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
     load_while_racks_boot(&mut workload)?;
+    workload.client.age(seed)?;
     for _ in 0..CHANGES {
         settle(&mut workload)?;
         workload.client.world.must_span_racks = racks > 0;

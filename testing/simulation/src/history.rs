@@ -44,8 +44,8 @@ pub(crate) fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mu
     let mut workload =
         Workload::begin(Client::new(world, Calm), Spec::new(Model::Rmat, 500), "partial", &jobs)?;
     workload.run(&jobs, None, true, false, None)?;
-    let Client { world, adversary, preferred } = workload.client;
-    Ok(Client { world: world.aged(seed)?, adversary, preferred })
+    workload.client.age(seed)?;
+    Ok(workload.client)
 }
 
 /// Restarts each coordinator with a clock that has stepped by up to two days, in either direction.
