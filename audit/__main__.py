@@ -13,7 +13,7 @@ from .client import Client
 from .copies import CopyFinder
 from .nemesis import Nemesis
 from .record import Record
-from .testbed import network
+from .testbed import age, network
 from .testbed.cluster import Cluster, Settings
 from .testbed.on_ray import RayCluster
 from .workload import MORE_HABITS, Workload
@@ -51,6 +51,10 @@ def run(arguments) -> bool:
     try:
         cluster.start()
         nemesis.await_repair()
+        seconds = age.age_of(arguments.seed) if arguments.age is None else arguments.age
+        if seconds and arguments.testbed != "ray":
+            age.grow_old(cluster, client, seconds)
+            nemesis.await_repair()
         workload.start()
         nemesis.run(arguments.faults)
         workload.finish()
@@ -130,6 +134,10 @@ FLAGS: dict[str, dict] = {
     "binary": {"type": path, "default": "target/release/phantom"},
     "out": {"type": path, "required": True, "help": "the record's folder"},
     "seed": {"type": int, "default": 1},
+    "age": {
+        "type": int,
+        "help": "the cluster's uptime at the start, in seconds; by default the seed chooses",
+    },
     "edges": {"type": int, "default": 40_000, "help": "the size of the small graphs"},
     "large-edges": {"type": int, "default": 5_000_000, "help": "enough for the loader to place communities"},
     "routing": {"default": "grid", "help": "the nodes' --routing"},
@@ -167,7 +175,7 @@ COMMANDS = {
     "run": (
         run,
         "binary out seed edges large-edges string-ids faults habits kinds routing memory-mib etcd-mib"
-        " nodes racks restless testbed package",
+        " age nodes racks restless testbed package",
     ),
     "campaign": (run_campaign, "out seed runs at-once"),
     "inputs": (write_inputs, "binary inputs seed edges large-edges string-ids habits"),

@@ -111,6 +111,20 @@ class Client:
 
     def request(self, url: str, path: str, body=None, seconds=2.0, method=None) -> tuple[int | None, bytes]:
         """One request to one process. The status is `None` if it gave no answer."""
+        response, reply = self._exchange(url, path, body, seconds, method)
+        return response.status if response else None, reply
+
+    def uptime(self) -> float | None:
+        """For how many seconds the cluster has had a leader, if it has one now."""
+        for url in self.urls:
+            response, _ = self._exchange(url, "/readyz", None, 2.0, None)
+            if response and (moment := response.getheader("Phantom-Moment")):
+                return int(moment.partition("-")[2]) / 1000
+        return None
+
+    def _exchange(
+        self, url: str, path: str, body: dict | bytes | None, seconds: float, method: str | None
+    ) -> tuple[http.client.HTTPResponse | None, bytes]:
         address = urlsplit(url)
         payload = json.dumps(body) if isinstance(body, dict) else body
         connection = http.client.HTTPConnection(address.netloc)
@@ -120,7 +134,7 @@ class Client:
             connection.sock = self.tls.wrap_socket(plain, server_hostname="phantom")
             connection.request(method or ("POST" if body else "GET"), path, payload, self._headers)
             response = connection.getresponse()
-            return response.status, response.read()
+            return response, response.read()
         except (OSError, http.client.HTTPException):
             return None, b""
         finally:

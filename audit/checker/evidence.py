@@ -20,6 +20,7 @@ LEAVE_COPIES_IN_REACH = {
     *("slow_link", "fill_disk", "make_disk_read_only", "hide_disk", "rename_folders"),
     *("step_clocks_and_leader", "fill_disk_and_kill_leader", "fill_disk_under_spilling_load"),
     *("fill_catalogue_disk", "fill_catalogue_disk_and_restart"),
+    *("lose_catalogue", "lose_embedded_catalogue"),
 }
 """Faults of a machine under which its nodes can still be read, for as long as they run."""
 OF_ONE_NODE = {

@@ -211,6 +211,12 @@ ON_REQUEST = {
         Fault(embedded.fill_catalogue_disk, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
         Fault(embedded.fill_catalogue_disk_and_restart, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
     ],
+    "lost_catalogue": [
+        Fault(disks.lose_catalogue, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
+    ],
+    "lost_embedded_catalogue": [
+        Fault(embedded.lose_embedded_catalogue, LINGERS | Trait.ALONE | Trait.AT_COORDINATOR),
+    ],
     "ray_hosts": [
         Fault(ray_hosts.restart_ray, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
         Fault(ray_hosts.kill_ray, LINGERS | Trait.ALONE | Trait.NOT_AT_COORDINATOR),
@@ -219,7 +225,10 @@ ON_REQUEST = {
 }
 """Families that are dealt only if they are named, so that the default seeds keep their faults."""
 
-TESTBEDS = {"embedded": ON_REQUEST["full_catalogue"], "ray": ON_REQUEST["ray_hosts"]}
+TESTBEDS = {
+    "embedded": ON_REQUEST["full_catalogue"] + ON_REQUEST["lost_embedded_catalogue"],
+    "ray": ON_REQUEST["ray_hosts"],
+}
 """The faults of each testbed that has no etcd."""
 
 NEED_BLOCK_DISKS = [

@@ -1,7 +1,9 @@
 """Faults of disks: they fill up, hang, go read-only, are away for a while, rot, or come back empty or old."""
 
 import os
+import shutil
 import time
+from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from random import Random
@@ -137,3 +139,16 @@ def old_catalogue(target: Target):
     yield
     with killed(members + coordinators):
         on_heads("rm -r etcd; mv new etcd")
+
+
+@contextmanager
+def lose_catalogue(target: Target) -> Iterator[None]:
+    """The coordinators, and etcd if there is one, start again on empty folders."""
+    cluster = target.cluster
+    members = [head.etcd for head in cluster.heads if head.etcd]
+    with killed(members + cluster.coordinators):
+        for process in members + cluster.coordinators:
+            shutil.rmtree(process.folder)
+        if cluster.etcd:
+            cluster.etcd.start()
+    yield

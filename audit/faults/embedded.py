@@ -1,9 +1,10 @@
-"""The disk that an embedded catalogue shares with a node has no byte left."""
+"""The disk that an embedded catalogue shares with a node has no byte left, or the catalogue is lost."""
 
 import time
-from contextlib import contextmanager
+from contextlib import AbstractContextManager, contextmanager
 
 from ..client import until
+from .disks import lose_catalogue
 from .fault import Target, again_and_again
 from .processes import killed
 
@@ -11,6 +12,10 @@ SNAPSHOTS = 3
 """So many wide snapshots leave room on one machine for all that the users go on storing."""
 FULL_SECONDS = 10
 """How long the users' own work and removals draw on the catalogue's reserve."""
+
+
+def lose_embedded_catalogue(target: Target) -> AbstractContextManager[None]:
+    return lose_catalogue(target)
 
 
 def fill_catalogue_disk(target: Target):

@@ -1,4 +1,4 @@
-/* Preloaded into a process, adds the seconds in the file $CLOCK_OFFSET to its wall clock. */
+/* Preloaded into a process, adds the two counts of seconds in the file $CLOCK_OFFSET to its wall and monotonic clocks. */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <fcntl.h>
@@ -13,7 +13,7 @@ static const volatile int64_t *offset;
 
 __attribute__((constructor)) static void start(void) {
     int file = open(getenv("CLOCK_OFFSET"), O_RDONLY);
-    offset = mmap(NULL, sizeof *offset, PROT_READ, MAP_SHARED, file, 0);
+    offset = mmap(NULL, 2 * sizeof *offset, PROT_READ, MAP_SHARED, file, 0);
     close(file);
     true_time = dlsym(RTLD_NEXT, "clock_gettime");
 }
@@ -22,6 +22,7 @@ int clock_gettime(clockid_t clock, struct timespec *time) {
     /* An allocator may ask for the time before any constructor has run. */
     if (!true_time) start();
     int status = true_time(clock, time);
-    if (clock == CLOCK_REALTIME) time->tv_sec += *offset;
+    if (clock == CLOCK_REALTIME) time->tv_sec += offset[0];
+    if (clock == CLOCK_MONOTONIC) time->tv_sec += offset[1];
     return status;
 }
