@@ -1,9 +1,12 @@
 """The Dockerfile and the Helm chart, as far as they can be checked without Docker or Kubernetes."""
 
 import json
+import re
+import shutil
 import subprocess
 import sys
 from pathlib import Path
+from typing import Any
 
 import helm_python as helm
 import kubernetes_validate
@@ -17,7 +20,7 @@ EVERY_OPTION = {
     "s3Secret": "aws",
     "inputClaim": "graphs",
     "outputClaim": "results",
-    "etcd": {"clusterState": "existing"},
+    "etcd": {"clusterState": "existing", "nodeSelector": {"pool": "lasting"}},
     "storageClass": "local",
     "nodes": {"nodeSelector": {"pool": "big"}, "tolerations": [{"key": "big", "operator": "Exists"}]},
     "coordinators": {"flags": ["--keep-results=7d"]},
@@ -29,8 +32,8 @@ RACKS_AND_SPOT = {
 }
 
 
-def render(values):
-    with helm.Chart.load(CHART) as chart:
+def render(values, folder=CHART):
+    with helm.Chart.load(folder) as chart:
         files = chart.render(values, name="night", namespace="graphs")
     texts = [text for name, text in files.items() if name.endswith(".yaml")]
     return [manifest for text in texts for manifest in yaml.safe_load_all(text) if manifest]
@@ -60,6 +63,38 @@ def test_pods_keep_what_they_save_and_are_ready_only_once_they_serve() -> None:
     assert "--initial-cluster-state=existing" in pods["night-etcd"]["args"]
     for name in ["night-node", "night-coordinator"]:
         assert {"name": "output", "mountPath": "/output"} in pods[name]["volumeMounts"]
+
+
+@pytest.mark.parametrize(
+    ("running", "state"),
+    [
+        ({}, "new"),
+        ({"spec": {"args": ["--initial-cluster-state=new"]}, "status": {"replicas": 3}}, "new"),
+        ({"spec": {"args": ["--initial-cluster-state=new"]}, "status": {"readyReplicas": 2}}, "existing"),
+        ({"spec": {"args": ["--initial-cluster-state=existing"]}, "status": {"replicas": 3}}, "existing"),
+    ],
+)
+def test_etcd_is_said_to_exist_only_once_a_member_has_been_ready(
+    tmp_path: Path, running: dict[str, object], state: str
+) -> None:
+    template = shutil.copytree(CHART, tmp_path / "phantom") / "templates/etcd.yaml"
+    text, lookups = re.subn(r"lookup .* }}", ".Values.running }}", template.read_text())
+    template.write_text(text)
+    assert lookups == 1
+    manifests = render({"running": running}, str(tmp_path / "phantom"))
+    assert f"--initial-cluster-state={state}" in etcd_pod(manifests)["containers"][0]["args"]
+
+
+def test_etcd_gets_its_own_hosts_and_the_flags_of_its_version() -> None:
+    assert etcd_pod(render(EVERY_OPTION))["nodeSelector"] == {"pool": "lasting"}
+    for image, prefix in [("etcd:v3.5.21", "--experimental-"), ("etcd:v3.6.4", "--"), ("etcd:3.10.0", "--")]:
+        arguments = etcd_pod(render({"etcd": {"image": image}}))["containers"][0]["args"]
+        assert f"{prefix}peer-skip-client-san-verification" in arguments
+
+
+def etcd_pod(manifests: list[dict[str, Any]]) -> dict[str, Any]:
+    (spec,) = [it["spec"] for it in manifests if it["spec"].get("serviceName") == "night-etcd"]
+    return spec["template"]["spec"]
 
 
 def test_pods_of_one_kind_never_share_a_host():

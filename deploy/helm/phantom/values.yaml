@@ -12,6 +12,7 @@ serviceAccountName: default
 # For loading from a shared file system. Nodes and coordinators all mount it at /input.
 inputClaim: ""
 # For exporting to one. They all mount it at /output, and can write there.
+# Give its top folder the group 65532 and the mode 2770 first. Kubernetes otherwise gives that group to every file on it.
 outputClaim: ""
 
 # Empty for the cluster's default.
@@ -50,7 +51,10 @@ etcd:
   image: gcr.io/etcd-development/etcd:v3.5.21
   # Fixed at installation: etcd's members do not follow a change.
   replicas: 3
-  # Empty for `new` at installation and `existing` from the first upgrade on. Set it if you only render the chart, as Argo CD does.
+  # Empty for `new` until an upgrade finds a member ready, and `existing` from then on. Set it if you only render the chart, as Argo CD does.
   clusterState: ""
   memory: 1Gi
   storage: 8Gi
+  # A member cannot return with a blank disk. If hosts take their disks with them, keep etcd on some that stay.
+  nodeSelector: {}
+  tolerations: []

@@ -34,6 +34,8 @@ template:
       runAsUser: 65532
       runAsGroup: 65532
       fsGroup: 65532
+      # Some drivers would otherwise change the group and the mode of every file of a shared volume at each mount.
+      fsGroupChangePolicy: OnRootMismatch
       seccompProfile: {type: RuntimeDefault}
     affinity:
       podAntiAffinity:
@@ -127,6 +129,12 @@ args:
 - name: output
   persistentVolumeClaim: {claimName: {{ (first .).Values.outputClaim }}}
 {{- end }}
+{{- end }}
+
+{{/* Takes etcd's StatefulSet as the cluster has it, or an empty dict. Once a member has been ready, etcd exists for good. */}}
+{{- define "phantom.etcdState" -}}
+{{- $hasFormed := or (dig "status" "readyReplicas" 0 .) (toJson (dig "spec" dict .) | contains "--initial-cluster-state=existing") -}}
+{{- if $hasFormed }}existing{{ else }}new{{ end -}}
 {{- end }}
 
 {{/* Takes (list $ SIZE). */}}

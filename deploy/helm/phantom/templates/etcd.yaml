@@ -1,4 +1,5 @@
 {{- $role := list $ "etcd" }}
+{{- $running := lookup "apps/v1" "StatefulSet" .Release.Namespace (include "phantom.name" $role) }}
 apiVersion: apps/v1
 kind: StatefulSet
 metadata:
@@ -8,6 +9,8 @@ spec:
   replicas: {{ .Values.etcd.replicas }}
   volumeClaimTemplates: {{- include "phantom.claim" (list $ .Values.etcd.storage) | nindent 4 }}
   {{- include "phantom.pods" $role | nindent 2 }}
+      nodeSelector: {{ toJson .Values.etcd.nodeSelector }}
+      tolerations: {{ toJson .Values.etcd.tolerations }}
       volumes: {{- include "phantom.volumes" $role | nindent 8 }}
       containers:
         - image: {{ .Values.etcd.image | quote }}
@@ -26,7 +29,7 @@ spec:
             - --name=$(POD)
             - --data-dir=/data/etcd
             - --initial-cluster={{ include "phantom.each" (list $ .Values.etcd.replicas "POD=https://ADDRESS:2380" "etcd") }}
-            - --initial-cluster-state={{ .Values.etcd.clusterState | default (ternary "new" "existing" .Release.IsInstall) }}
+            - --initial-cluster-state={{ .Values.etcd.clusterState | default (include "phantom.etcdState" $running) }}
             - --initial-advertise-peer-urls=https://$(POD).{{ include "phantom.domain" $role }}:2380
             - --advertise-client-urls=https://$(POD).{{ include "phantom.domain" $role }}:2379
             - --listen-peer-urls=https://0.0.0.0:2380
@@ -41,4 +44,5 @@ spec:
             - --{{ . }}key-file=/credentials/key.pem
             {{- end }}
             # The authority is this cluster's own, so a peer's address need not be looked up in its certificate.
-            - --experimental-peer-skip-client-san-verification
+            # The flag has lost its prefix in etcd 3.6.
+            - --{{ regexMatch `:v?3\.([6-9]|[1-9][0-9])\.` .Values.etcd.image | ternary "" "experimental-" }}peer-skip-client-san-verification
