@@ -148,6 +148,7 @@ impl Args {
             longest_absence: self.policy.wait_for_machines.unwrap_or(phantom_coordinator::LONGEST_ABSENCE),
             abandoned_term: self.policy.abandon_term.unwrap_or(0),
             is_restless: self.restless,
+            checks_invariants: self.restless,
             seed: host::random(),
             started_at: started_at.as_millis() as u64,
         };

@@ -109,6 +109,8 @@ pub struct Config {
     pub abandoned_term: u64,
     /// For fault tests: whether to split jobs and move passes at random, as well as where that pays.
     pub is_restless: bool,
+    /// For tests: whether to check the state after every event, and panic if it is wrong. That takes time for every node and shard.
+    pub checks_invariants: bool,
     /// A random number, which names the cluster if its catalogue is blank, and from which runs are counted.
     pub seed: u64,
     /// The time of day now, in milliseconds since 1970. From here on only Tokio's clock is read.

@@ -297,6 +297,7 @@ impl World {
             founding_wait: Duration::ZERO,
             abandoned_term: 0,
             is_restless: self.shape.is_restless,
+            checks_invariants: true,
             seed,
             started_at: (self.now() + self.clock_error).as_millis() as u64,
         };

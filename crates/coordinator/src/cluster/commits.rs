@@ -16,6 +16,7 @@ use crate::view::View;
 
 impl Cluster {
     pub(super) fn on_run_event(&mut self, run: RunId, node: NodeId, event: Event) {
+        self.reconcile_standings();
         if let Event::Saved(bytes) = event {
             return self.activity.note_saved(run, bytes);
         }
@@ -35,13 +36,13 @@ impl Cluster {
             }
             _ => None,
         };
-        let mut is_ring_stale = match &event {
+        match &event {
             Event::Failed(fault) | Event::Hindered(fault, _) if !is_stalled => self.note_refusal(node, fault),
-            _ => false,
-        };
+            _ => {}
+        }
         if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
-                is_ring_stale |= self.judge_link(&work, node, fault);
+                self.judge_link(&work, node, fault);
                 self.members.avoid_bad_disks(self.runs.bad_disks_mut(&work), fault);
             }
             match (work, milestone) {
@@ -70,9 +71,6 @@ impl Cluster {
                 }
                 _ => self.cx.wake_scheduler(),
             }
-        }
-        if is_ring_stale {
-            self.update_ring();
         }
         if let Some((address, reason)) = bad_disk {
             self.members.rest_disk(&address, &reason);

@@ -11,6 +11,7 @@ use tracing::info;
 
 use super::Cluster;
 use crate::ids::{LoadKey, NodeId};
+use crate::membership::Standing;
 use crate::placement;
 use crate::runs::{Group, Launch, LoadProgress, Progress, Work};
 use crate::work::StoredSnapshot;
@@ -32,8 +33,8 @@ impl Cluster {
 
     /// A group with the nodes that only store, which fetch their own copies.
     fn with_storing_nodes(&self, group: &Arc<Group>) -> Arc<Group> {
-        let storing = self.members.storing_ring().nodes().iter().copied();
-        let storing = Vec::from_iter(storing.filter(|&node| self.members.only_stores(node)));
+        let storing =
+            Vec::from_iter(self.members.roster().whose(|standing| standing == Standing::StoresOnly));
         match storing.is_empty() {
             true => group.clone(),
             false => Arc::new(Group::new(&[group.nodes(), &storing].concat(), &self.members)),

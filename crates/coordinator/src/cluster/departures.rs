@@ -34,7 +34,6 @@ impl Cluster {
                 return Err(ErrorKind::NotFound.because(reason));
             }
         }
-        self.update_ring();
         Ok(())
     }
 
@@ -101,11 +100,10 @@ impl Cluster {
             let may_have_last_copy = self.members.withholds(node) && self.replication.is_anything_missing();
             let departure = if may_have_last_copy { Departure::Withholding } else { Departure::Drained };
             self.retire(node, departure);
-            self.update_ring();
         }
     }
 
-    /// Takes a node out of the cluster. The caller then updates the ring.
+    /// Takes a node out of the cluster.
     pub(super) fn retire(&mut self, node: NodeId, departure: Departure) {
         self.replication.forget_node(node);
         self.members.retire(node, departure, self.tables.root.latest_stamp(), &mut self.cx);
@@ -118,7 +116,7 @@ impl Cluster {
         let roster = self.members.roster();
         let name = &roster.process(node).id;
         // One that is cut off cannot have the others read their copies back, and so never drops its own.
-        let has_copies = !roster.is_cut_off(node) && self.replication.depends_on(node);
+        let has_copies = roster.standing(node).cut_from().is_none() && self.replication.depends_on(node);
         has_copies || self.history.depends_on(name) || self.may_hold_unlisted_data(name)
     }
 }

@@ -1,5 +1,7 @@
 //! What follows when an attempt meets a fault: it is tried again, rerouted or narrowed, or its work is failed.
 
+use std::time::Duration;
+
 use phantom_api::ErrorKind;
 use phantom_protocol::{Fault, Order, RunId};
 use tracing::warn;
@@ -10,6 +12,9 @@ use crate::membership::Suspect;
 use crate::runs::{Group, PassProgress, Work, memory};
 use crate::scheduler::leeway;
 use crate::tables::records::End;
+
+/// How long nothing starts after a blob could not be read, so that repair can find or mend it.
+const MENDING: Duration = Duration::from_secs(1);
 
 impl Cluster {
     pub(super) fn on_fault(&mut self, run: RunId, work: Work, node: NodeId, fault: &Fault) {
@@ -102,6 +107,25 @@ impl Cluster {
         }
     }
 
+    /// Stops what a group is doing because it has met a fault, and leaves the cause some time to pass.
+    pub(super) fn recover_from(&mut self, fault: &Fault, reporter: NodeId, group: &Group) {
+        warn!(node = self.members.roster().process(reporter).id, %fault, "a run has met a fault");
+        // Other groups may share some of its nodes. If the fault concerns them too, they will meet it themselves.
+        self.interrupt(|attempt| attempt.group.nodes() == group.nodes());
+        self.let_cause_pass(fault);
+    }
+
+    /// Lets nothing start for a moment, and has a blob that could not be read looked for meanwhile.
+    pub(super) fn let_cause_pass(&mut self, fault: &Fault) {
+        self.members.pause(SETTLING);
+        if let Fault::Unreadable(_) = fault {
+            self.replication.request_all_listings();
+            // Now, for a tick may never find the cluster steady between one such fault and the next.
+            self.repair();
+            self.members.pause(MENDING);
+        }
+    }
+
     /// A mount that hangs on most machines is waited for. One that hangs on a few is left to the others.
     pub(super) fn on_hung_input(&mut self, run: RunId, key: &LoadKey) {
         let attempt = self.runs.get(run).expect("it has just reported");
@@ -147,19 +171,15 @@ impl Cluster {
                 && snapshot.is_some_and(|id| self.replication.objects_of(id).any(is_out_of_reach)))
     }
 
-    /// Counts a fault of the network against the nodes at its ends. Says whether one of them must now leave the ring.
-    pub(super) fn judge_link(&mut self, work: &Work, reporter: NodeId, fault: &Fault) -> bool {
-        let Fault::Network(Some(peer), reason) = fault else { return false };
-        // On a starved host any link may fall silent.
-        let Some(peer) = self.members.roster().at(peer).filter(|_| !self.members.is_strained()) else {
-            return false;
-        };
-        // A node whose disk hangs refuses its callers, which says nothing of their links.
-        if self.members.roster().is_hung(peer) {
-            return false;
+    /// Counts a fault of the network against the nodes at its ends.
+    pub(super) fn judge_link(&mut self, work: &Work, reporter: NodeId, fault: &Fault) {
+        let Fault::Network(Some(peer), reason) = fault else { return };
+        let Some(peer) = self.members.roster().at(peer) else { return };
+        // On a starved host any link may fall silent, and a node whose disk hangs refuses its callers.
+        if !self.members.is_strained() && !self.members.roster().is_hung(peer) {
+            let (node, times) = self.runs.count_link_fault(work, reporter, peer);
+            self.members.note_setbacks(node, times, reason);
         }
-        let (node, times) = self.runs.count_link_fault(work, reporter, peer);
-        self.members.note_setbacks(node, times, reason)
     }
 
     /// Whether the ring has grown since a group was chosen from it, or will if a machine speaks or comes back.

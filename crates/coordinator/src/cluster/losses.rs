@@ -21,7 +21,6 @@ impl Cluster {
             warn!(node = self.members.roster().process(node).id, "the operator has given a node up");
             self.retire(node, Departure::GivenUp);
         }
-        self.update_ring();
         Ok(())
     }
 

@@ -5,7 +5,9 @@
 //!
 //! - [`jobs`], [`loads`] and [`administration`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
-//! - [`nodes`]: what nodes say, and their failures;
+//! - [`nodes`]: what nodes say, and their failures, and [`stocks`]: what they list of their disks;
+//! - [`standings`]: the attempts that a node's new standing stops, and [`hedge`]: those that a silent node stalls;
+//! - [`crashes`]: what was running when a node failed;
 //! - [`departures`]: drains, and when a node may leave;
 //! - [`losses`]: the end of a wait for machines that are down;
 //! - [`precautions`]: checkpoints ahead of faults that are expected;
@@ -21,9 +23,9 @@
 //! - [`exports`]: the attempts that write results out;
 //! - [`uses`]: jobs that wait for other jobs' results.
 //!
-//! Events change the state and nothing else. [`Cluster::reconcile`] then starts whatever can start, and returns the
-//! [`Effects`]. Recovery is thus no separate path: a failure only takes attempts away, and the scheduler finds their
-//! work waiting.
+//! Events change the state and nothing else. [`Cluster::reconcile`] then stops what the nodes' standings no longer allow,
+//! starts whatever can start, and returns the [`Effects`]. The [`invariants`] hold from then on. Recovery is thus no separate
+//! path: a failure only takes attempts away, and the scheduler finds their work waiting.
 
 mod administration;
 mod answers;
@@ -31,13 +33,16 @@ mod attempts;
 mod commands;
 mod commits;
 mod completion;
+mod crashes;
 mod departures;
 mod durability;
 mod early_jobs;
 mod exports;
 mod faults;
 mod grants;
+mod hedge;
 mod history;
+mod invariants;
 mod jobs;
 mod load_records;
 mod loads;
@@ -53,6 +58,8 @@ mod restless;
 mod sides;
 mod slow;
 mod splits;
+mod standings;
+mod stocks;
 #[cfg(test)]
 mod tests;
 mod uses;
@@ -111,6 +118,7 @@ pub struct Cluster {
     scheduler: Scheduler,
     /// Only in fault tests.
     restless: Option<Restless>,
+    checks_invariants: bool,
     activity: Activity,
     precautions: precautions::Precautions,
     /// The attempts whose answers wait for repair.
@@ -168,6 +176,7 @@ impl Cluster {
             runs: Runs::default(),
             scheduler: Scheduler::default(),
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
+            checks_invariants: config.checks_invariants,
             precautions: Default::default(),
             held_commits: BTreeSet::new(),
             reviewed_at: now,
@@ -258,14 +267,13 @@ impl Cluster {
         self.record_loads();
         self.record_splits();
         self.consider_hedging();
+        self.reconcile_standings();
         self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
         self.announce_readiness();
         self.drop_vacated_layouts();
-        if self.members.review_health(&mut self.cx) {
-            self.update_ring();
-        }
+        self.members.review_health(&mut self.cx);
         if now >= self.reviewed_at + REVIEW {
             self.reviewed_at = now;
             self.history.renew(&self.tables.root, &mut self.cx);
@@ -273,7 +281,7 @@ impl Cluster {
             self.choose_sides();
             self.bear_with_congestion();
             self.release_slow_nodes();
-            self.update_ring();
+            self.members.request_judgement();
             self.end_overdue_epoch();
             self.loads.forget_old_failures(now);
             self.fail_jobs_of_forgotten_loads();
@@ -289,6 +297,7 @@ impl Cluster {
                 self.replication.forget_departures();
             }
         }
+        self.reconcile_standings();
         if self.members.is_steady() && self.replication.is_repair_due(now) {
             self.repair();
         }
@@ -296,6 +305,7 @@ impl Cluster {
 
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
+        self.reconcile_standings();
         self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.history.is_sound() {
@@ -330,12 +340,16 @@ impl Cluster {
                 };
                 let Some(decision) = self.scheduler.decide(view, &mut round) else { break };
                 self.carry_out(decision);
+                self.reconcile_standings();
                 self.release_dependants();
             }
             self.record_activity();
             self.members.record_room(&mut self.cx);
         }
         self.stamp_if_due();
+        if self.checks_invariants {
+            self.check_invariants();
+        }
         let effects = self.cx.take_effects();
         if self.check_history().is_ok() { effects } else { Effects::default() }
     }

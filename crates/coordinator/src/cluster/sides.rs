@@ -15,11 +15,9 @@ use crate::queries::results;
 type Count = (usize, usize);
 
 impl Cluster {
-    /// The caller then updates the ring.
     pub(super) fn choose_sides(&mut self) {
         let members = &self.members;
-        let cut_off =
-            BTreeSet::from_iter(members.roster().up().filter(|&node| members.roster().is_cut_off(node)));
+        let cut_off = BTreeSet::from_iter(members.roster().whose(|standing| standing.cut_from().is_some()));
         if cut_off.is_empty() {
             return;
         }

@@ -37,7 +37,6 @@ impl Cluster {
             self.needing_slow_nodes.insert(need);
         }
         self.members.set_needs_slow_nodes(true);
-        self.update_ring();
     }
 
     fn open_work(&self) -> BTreeSet<Need> {
@@ -76,7 +75,6 @@ impl Cluster {
     }
 
     /// Lets slow nodes be shunned again once the work that needed them has ended, and decides which are worth it.
-    /// The caller updates the ring.
     pub(super) fn release_slow_nodes(&mut self) {
         self.needing_slow_nodes.retain(|need| match need {
             Need::Job(id) => self.tables.jobs.is_open(*id),

@@ -13,6 +13,7 @@ use phantom_transport::Address;
 use super::Cluster;
 use crate::ids::{LoadKey, NodeId};
 use crate::like;
+use crate::membership::Standing;
 use crate::runs::Work;
 use crate::tables::records::{Record, SplitsRecord};
 
@@ -53,7 +54,7 @@ impl Cluster {
         let mut placed = BTreeMap::from_iter(objects.map(|it| (it, replication.split_replicas(it, members))));
         // Repair sees to the copies of the nodes that only store.
         for replicas in placed.values_mut() {
-            replicas.retain(|node| nodes.contains(node) || !members.only_stores(*node));
+            replicas.retain(|node| nodes.contains(node) || members.standing(*node) != Standing::StoresOnly);
         }
         let replicas = |split: &StoredSplit| placed[&split.object()].clone();
         let sources = |split: &StoredSplit| {

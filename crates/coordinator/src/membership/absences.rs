@@ -8,7 +8,7 @@ use std::time::Duration;
 use phantom_storage::Object;
 
 use super::node::Node;
-use super::{Coordinators, Membership};
+use super::{Coordinators, Membership, Standing};
 use crate::ids::NodeId;
 
 /// For how many failure timeouts a node that is down is expected back.
@@ -29,7 +29,7 @@ impl Membership {
         let has_lately_lost_some = self.now < self.ring_changed_at + self.patience()
             && nodes.any(|(id, node)| {
                 node.address().is_none()
-                    || !(node.record.draining || node.is_shunned() || self.ring.contains(id))
+                    || !(node.record.draining || node.standing == Standing::Shunned || self.ring.contains(id))
             });
         has_lately_lost_some || self.is_taking_over() || self.expects_copies() || self.keeps_hung_disks()
     }

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 
 use phantom_protocol::Fault;
 
-use super::Membership;
+use super::{Membership, Standing};
 use crate::ids::NodeId;
 
 /// A disk is nearly full if enough machines to store on have this many times its room.
@@ -17,14 +17,15 @@ impl Membership {
     /// Adds the disk behind a fault to those that its work has `met` since it last made progress, and keeps the others out for
     /// its next attempt. If too few machines would be left they are forgiven, since they may have recovered.
     ///
-    /// The caller then quarantines that disk, and updates the ring.
+    /// The caller then quarantines that disk.
     pub fn avoid_bad_disks(&mut self, met: &mut BTreeSet<NodeId>, fault: &Fault) {
         let Fault::Disk(address, _) = fault else { return };
-        let Some(culprit) = self.roster.at(address).filter(|&node| !self.only_stores(node)) else { return };
+        let culprit = self.roster.at(address).filter(|&node| self.standing(node) != Standing::StoresOnly);
+        let Some(culprit) = culprit else { return };
         // A node that work has recalled for its memory would not be recalled again.
         met.retain(|&id| self.roster.get(id).is_some_and(|node| node.recalled_for.is_empty()));
         met.insert(culprit);
-        let others = self.reachable().filter(|(id, node)| {
+        let others = self.roster.fit().filter(|(id, node)| {
             !(met.contains(id) || node.is_quarantined(self.now) || node.record.draining || node.is_spot())
         });
         let others = Vec::from_iter(others.map(|(id, _)| id));

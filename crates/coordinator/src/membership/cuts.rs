@@ -21,6 +21,10 @@ impl Cuts {
         self.0.retain(|&(from, to)| from != node && to != node);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn contains(&self, from: NodeId, to: NodeId) -> bool {
         self.0.contains(&(from, to))
     }

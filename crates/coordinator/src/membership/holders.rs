@@ -6,6 +6,7 @@
 
 use super::Membership;
 use super::node::Node;
+use super::standing::{Copies, Standing};
 use crate::ids::NodeId;
 use crate::placement::Ring;
 
@@ -21,15 +22,9 @@ pub enum Spread {
     TwoRacks,
 }
 
-/// What [`Membership::update_ring`] last found of the nodes that are up.
-#[derive(Default, PartialEq)]
-pub(super) struct Holders {
-    /// The nodes outside the storing ring that others can read from, and that the operator has not asked to leave. In order.
-    sitting_out: Vec<NodeId>,
-    /// The nodes whose copies do not count, though they are up.
-    unreliable: Vec<NodeId>,
-    /// The nodes outside the storing ring whose disks have failed, and may not deliver what they list. In order.
-    failing: Vec<NodeId>,
+/// How far apart the nodes were at the last judgement.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Standards {
     /// Of the storing ring.
     attainable: Spread,
     /// Of the ring and all other nodes that have a session and are not leaving, even if they are cut off or their disks hang.
@@ -65,32 +60,27 @@ impl Membership {
         distances.max().unwrap_or(Spread::OneMachine)
     }
 
-    /// Whether a node is up, and its disk can be relied on to deliver what it lists. One that is drained while it is cut off
-    /// leaves with its copies.
-    pub fn counts_copies_at(&self, id: NodeId) -> bool {
-        let Some(node @ Node { session: Some(session), .. }) = self.roster.get(id) else { return false };
-        !(node.is_hung() || session.is_endangered || (node.record.draining && session.cut_from.is_some()))
-    }
-
     /// Whether some node is up whose copies do not count.
     pub fn has_unreliable_disks(&self) -> bool {
-        !self.holders.unreliable.is_empty()
+        self.roster.up().any(|node| !self.standing(node).copies_count())
     }
 
-    /// Takes a node's word on whether a restart would cost it some of its copies, and says whether that is news.
-    pub fn note_danger(&mut self, node: NodeId, is_endangered: bool) -> bool {
-        let session = self.roster.node_mut(node).session.as_mut();
-        session.is_some_and(|it| std::mem::replace(&mut it.is_endangered, is_endangered) != is_endangered)
+    /// Takes a node's word on whether a restart would cost it some of its copies.
+    pub fn note_danger(&mut self, node: NodeId, is_endangered: bool) {
+        if let Some(session) = &mut self.roster.node_mut(node).session {
+            self.has_news |= std::mem::replace(&mut session.is_endangered, is_endangered) != is_endangered;
+        }
     }
 
     /// Whether a shard that is whole on these nodes may be confirmed.
     pub fn are_spread(&self, nodes: &[NodeId]) -> bool {
-        self.reach(nodes.iter().filter(|&&node| !self.is_in_doubt(node)), self.holders.attainable)
+        let sound = nodes.iter().filter(|&&node| self.standing(node).rights().copies == Copies::Sound);
+        self.reach(sound, self.standards.attainable)
     }
 
     /// Whether a shard that is whole on these nodes is on too few machines, or in one rack while two are up.
     pub fn are_short(&self, nodes: &[NodeId]) -> bool {
-        !self.reach(nodes.iter(), self.holders.wanted) || self.spread_as_named(nodes) < self.holders.named
+        !self.reach(nodes.iter(), self.standards.wanted) || self.spread_as_named(nodes) < self.standards.named
     }
 
     /// Whether a part of the ring can keep copies as far apart as all of it can.
@@ -100,14 +90,12 @@ impl Membership {
 
     /// Whether two racks are up, even if one of them takes no new copies.
     pub fn has_two_racks(&self) -> bool {
-        self.holders.wanted == Spread::TwoRacks
+        self.standards.wanted == Spread::TwoRacks
     }
 
     /// Whether a node takes no new copies, but its copies are as good as any.
     pub fn holds_while_sitting_out(&self, node: NodeId) -> bool {
-        self.holders.sitting_out.binary_search(&node).is_ok()
-            && self.counts_copies_at(node)
-            && !self.is_in_doubt(node)
+        matches!(self.standing(node), Standing::Shunned | Standing::Quarantined)
     }
 
     /// Whether copies may be in doubt although they are where they belong.
@@ -115,41 +103,18 @@ impl Membership {
         !self.still_silent.is_empty()
     }
 
-    /// Whether a node's copies may well be gone, though that is not known yet. One that the others cannot reach may be dead, and
-    /// is never bypassed, since it has left the ring.
-    fn is_in_doubt(&self, node: NodeId) -> bool {
-        self.bypassed.contains(&node)
-            || self.still_silent.contains(&node)
-            || (self.roster.contains(node) && self.roster.is_cut_off(node))
-            || self.holders.failing.binary_search(&node).is_ok()
-    }
-
     fn reach<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>, spread: Spread) -> bool {
         let least = if self.copies > 1 { Spread::OneRack } else { Spread::OneMachine };
-        self.spread(nodes.filter(|&&node| self.counts_copies_at(node))) >= spread.max(least)
+        self.spread(nodes.filter(|&&node| self.standing(node).copies_count())) >= spread.max(least)
     }
 
-    /// Follows a new ring, and says whether anything has changed.
-    pub(super) fn update_holders(&mut self) -> bool {
-        let sits_out = |&(id, node): &(NodeId, &Node)| {
-            node.address().is_some() && !node.record.draining && !self.storing_ring.contains(id)
-        };
-        let sitting_out = Vec::from_iter(self.roster.iter().filter(sits_out).map(|(id, _)| id));
-        let unreliable = self.roster.up().filter(|&node| !self.counts_copies_at(node)).collect();
-        let is_failing = |&(id, node): &(NodeId, &Node)| {
-            node.session.as_ref().is_some_and(|session| session.has_failing_disk)
-                && !self.storing_ring.contains(id)
-        };
-        let failing = self.roster.iter().filter(is_failing).map(|(id, _)| id).collect();
-        let attainable = self.spread(self.storing_ring.nodes());
+    pub(super) fn choose_standards(&self) -> Standards {
         let stays = |&node: &NodeId| self.ring.contains(node) || !self.roster.is_draining(node);
         let staying = Vec::from_iter(self.roster.up().filter(stays));
-        let wanted = self.spread(&staying);
-        let named = self.spread_as_named(&staying);
-        let earlier = std::mem::replace(
-            &mut self.holders,
-            Holders { sitting_out, unreliable, failing, attainable, wanted, named },
-        );
-        earlier != self.holders
+        Standards {
+            attainable: self.spread(self.storing_ring.nodes()),
+            wanted: self.spread(&staying),
+            named: self.spread_as_named(&staying),
+        }
     }
 }

@@ -18,7 +18,8 @@ impl Membership {
     /// Takes a node's word on its disk, and says whether the node has failed. It has not while the disks of most
     /// machines stall: they then share a cause, and to leave them all out would only make everything look lost.
     pub fn note_disk_state(&mut self, id: NodeId, state: DiskState) -> bool {
-        self.roster.node_mut(id).disk = state;
+        let earlier = std::mem::replace(&mut self.roster.node_mut(id).disk, state);
+        self.has_news |= (earlier == DiskState::Hung) != (state == DiskState::Hung);
         if state != DiskState::Hung {
             return false;
         }

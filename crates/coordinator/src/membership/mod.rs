@@ -1,8 +1,10 @@
 //! Membership: which nodes exist, which are up, and which of those are given work.
 //!
-//! The [`Roster`] lists the nodes. The *ring* is those that take work and new copies, and [`Membership::update_ring`]
-//! is the one place that decides it, from the [failure detector](detector), the [cuts](cuts) between nodes, drains,
-//! quarantines and the nodes' [`health`]. [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
+//! The [`Roster`] lists the nodes. Events only record evidence about them: what the [failure detector](detector) has found,
+//! the [cuts](cuts) between nodes, drains, quarantines and the nodes' [`health`]. One [`judgement`] turns that into a
+//! [`Standing`] for each node, and one table says what each standing may do. The *ring* is the nodes that take work.
+//!
+//! [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
 //! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
 //! [`holders`] says whose copies count, and [`former`] remembers the nodes that have left. [`quarantine`] says when a
 //! quarantined node is used all the same, and [`bad_disks`] when several sit out together.
@@ -20,19 +22,22 @@ mod former;
 mod health;
 mod holders;
 mod hung;
+mod invariants;
+mod judgement;
 mod node;
 mod outages;
 mod quarantine;
 mod readiness;
-mod ring;
 mod room;
 mod roster;
 mod silence;
 mod slow;
+mod standing;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use phantom_protocol::memory::Shares;
 use phantom_protocol::{ClusterId, NodeHello, Order, RunId};
 use phantom_transport::{Address, Epoch};
 use tracing::{info, warn};
@@ -42,13 +47,13 @@ pub use self::crashes::{CrashLog, Overlap, Suspect, Workload};
 use self::cuts::Cuts;
 use self::detector::FailureDetector;
 use self::health::Health;
-use self::holders::Holders;
+use self::holders::Standards;
 use self::node::INTERRUPTIONS;
 pub use self::outages::DISK_REST;
 pub use self::quarantine::Need;
-pub use self::ring::RingChange;
 pub use self::roster::Roster;
 pub use self::slow::Stake;
+pub use self::standing::{Duty, Standing};
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
@@ -79,10 +84,12 @@ pub struct Membership {
     needs_slow_nodes: bool,
     /// For how long a node must have been slow before it is shunned.
     patience_with_slow_nodes: Duration,
+    /// Whether there is evidence that the standings do not yet follow.
+    has_news: bool,
     ring: Ring,
     storing_ring: Ring,
     ring_changed_at: Duration,
-    holders: Holders,
+    standards: Standards,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
     bypassed: BTreeSet<NodeId>,
     /// The nodes whose bypass another fault has ended, and that have neither spoken nor failed since.
@@ -109,6 +116,27 @@ impl Membership {
         &self.ring
     }
 
+    /// The nodes that take new copies: the ring, and those that [only store](Standing::StoresOnly).
+    pub fn storing_ring(&self) -> &Ring {
+        &self.storing_ring
+    }
+
+    pub fn standing(&self, node: NodeId) -> Standing {
+        self.roster.standing(node)
+    }
+
+    /// For how long the ring has been as it is.
+    pub fn ring_age(&self) -> Duration {
+        self.now.saturating_sub(self.ring_changed_at)
+    }
+
+    /// The part of the ring whose nodes have at least so many bytes for work, or all of it if none has.
+    pub fn ring_from(&self, floor: u64) -> Ring {
+        let has_enough = |&node: &NodeId| Shares::of(self.roster.memory_limit(node)).work >= floor;
+        let larger = self.roster.ring_of(self.ring.nodes().iter().copied().filter(has_enough));
+        if larger.nodes().is_empty() { self.ring.clone() } else { larger }
+    }
+
     pub fn crashes(&self) -> &CrashLog {
         &self.crashes
     }
@@ -121,9 +149,10 @@ impl Membership {
         self.copies
     }
 
-    /// Whether a run of this epoch depends on the node.
-    pub fn is_engaged(&self, node: NodeId) -> bool {
-        self.roster.get(node).is_some_and(|node| node.is_engaged())
+    /// The nodes on which runs of this epoch have relied for more than their standings allow.
+    pub fn lost_nodes(&self) -> Vec<NodeId> {
+        let lost = self.roster.iter().filter(|(_, node)| node.duty > node.standing.rights().keeps);
+        lost.map(|(id, _)| id).collect()
     }
 
     pub fn bypassed(&self) -> &BTreeSet<NodeId> {
@@ -196,7 +225,7 @@ impl Membership {
     }
 }
 
-/// Changes. After one that can affect who takes work, the caller [updates the ring](Self::update_ring).
+/// Changes. One that can affect a standing is [news](Self::has_news).
 impl Membership {
     pub fn new(
         nodes: Vec<NodeRecord>,
@@ -222,10 +251,11 @@ impl Membership {
             health: Health::default(),
             needs_slow_nodes: false,
             patience_with_slow_nodes: Duration::ZERO,
+            has_news: false,
             ring: Ring::default(),
             storing_ring: Ring::default(),
             ring_changed_at: now,
-            holders: Holders::default(),
+            standards: Standards::default(),
             bypassed: BTreeSet::new(),
             still_silent: BTreeSet::new(),
             is_assembled: false,
@@ -270,6 +300,7 @@ impl Membership {
         );
         let is_used = root.milestones().first_use.is_some();
         let node = self.roster.connect(session, hello, is_used, self.now, cx);
+        self.has_news = true;
         self.detector.watch(node);
         cx.send(session, Order::Welcome(root.cluster(), self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
@@ -308,7 +339,7 @@ impl Membership {
 
     /// Remembers what is about to be interrupted on these `nodes`, in case one turns out to have crashed under it.
     pub fn note_incident(&mut self, workload: Workload, nodes: BTreeSet<NodeId>) {
-        let engaged = self.roster.iter().filter(|(_, node)| node.is_engaged());
+        let engaged = self.roster.iter().filter(|(_, node)| node.duty > Duty::None);
         let engaged: Vec<_> = engaged.map(|(id, _)| id).collect();
         let needed_every_machine = self.roster.count_machines(&engaged) <= self.copies;
         self.crashes.note_incident(workload, nodes, needed_every_machine, self.now);
@@ -316,14 +347,15 @@ impl Membership {
 
     pub fn note_sign_of_life(&mut self, node: NodeId) {
         self.detector.hear(node, self.now);
-        self.still_silent.remove(&node);
+        self.has_news |= self.still_silent.remove(&node);
     }
 
-    /// Records that a node's session has ended, and whether that interrupted any work. Its failures have now
-    /// interrupted some piece of work `repeats` times, whatever else it has helped to commit meanwhile.
-    pub fn note_failure(&mut self, id: NodeId, interrupted_work: bool, repeats: u32) {
+    /// Records that a node's session has ended. Its failures have now interrupted some piece of work `repeats` times,
+    /// whatever else it has helped to commit meanwhile.
+    pub fn note_failure(&mut self, id: NodeId, was_bypassed: bool, repeats: u32) {
         let node = self.roster.node_mut(id);
         warn!(node = node.name(), "a node has failed");
+        let interrupted_work = node.duty == Duty::Compute || was_bypassed;
         node.failures += 1;
         node.failed_at = Some(self.now);
         node.interruptions = repeats.max(node.interruptions + u32::from(interrupted_work));
@@ -332,11 +364,21 @@ impl Membership {
             self.ring_changed_at = self.now;
         }
         self.roster.disconnect(id);
-        self.detector.unwatch(id);
-        self.still_silent.remove(&id);
-        self.health.forget(id);
-        self.cuts.remove_node(id);
-        self.crashes.note_failure(id, self.now.saturating_sub(self.failure_timeout));
+        self.forget_session(id);
+    }
+
+    /// Drops the evidence that holds only while a node is up.
+    fn forget_session(&mut self, node: NodeId) {
+        self.detector.unwatch(node);
+        self.still_silent.remove(&node);
+        self.health.forget(node);
+        self.cuts.remove_node(node);
+        self.has_news = true;
+    }
+
+    /// Ties a node that has just failed to the work that was last interrupted, in case it has crashed under that.
+    pub fn tie_to_incident(&mut self, node: NodeId) {
+        self.crashes.note_failure(node, self.now.saturating_sub(self.failure_timeout));
     }
 
     /// Forgives nodes their failures, because they have stayed up for long enough to commit something.
@@ -349,15 +391,15 @@ impl Membership {
         }
     }
 
-    /// Quarantines a node if its connections have interrupted one piece of work too many `times`, and says whether so.
-    pub fn note_setbacks(&mut self, node: NodeId, times: u32, fault: &str) -> bool {
+    /// Quarantines a node if its connections have interrupted one piece of work too many `times`.
+    pub fn note_setbacks(&mut self, node: NodeId, times: u32, fault: &str) {
         if times >= INTERRUPTIONS {
             let reason =
                 format!("its connections have interrupted the same work {times} times: {fault:.200}");
             warn!(node = self.roster.process(node).id, reason, "a node is left out");
             self.roster.node_mut(node).quarantine(Some(reason), self.now);
+            self.has_news = true;
         }
-        times >= INTERRUPTIONS
     }
 
     /// Records whether one node reached another, and says whether that was news.
@@ -367,6 +409,7 @@ impl Membership {
         if is_news {
             let name = |node| self.roster.process(node).id.as_str();
             warn!(from = name(from), to = name(to), reached, "a link has changed");
+            self.has_news = true;
         }
         is_news
     }
@@ -377,7 +420,7 @@ impl Membership {
         if !self.roster.get(node).is_some_and(|node| node.has_suspect_link) {
             return;
         }
-        let trusted = self.reachable().filter(|(_, other)| !other.has_suspect_link && !other.is_spot());
+        let trusted = self.roster.fit().filter(|(_, other)| !other.has_suspect_link && !other.is_spot());
         if let Some((prober, _)) = trusted.max_by_key(|(other, _)| self.spread([&node, other])) {
             self.roster.send(prober, Order::Probe(address.clone()), cx);
         }
@@ -395,8 +438,7 @@ impl Membership {
     /// Once a cut leaves no ordinary machine to spare, has the spot nodes try those that are left. Spot machines are often
     /// cut off together, and work would find that out for one after another, at two timeouts apiece.
     pub fn probe_from_spot_nodes(&mut self, cx: &mut Context) {
-        let has_cuts = self.cuts.iter().next().is_some();
-        if !has_cuts || self.ring.machines() > self.copies || self.now < self.next_spot_probe_at {
+        if self.cuts.is_empty() || self.ring.machines() > self.copies || self.now < self.next_spot_probe_at {
             return;
         }
         self.next_spot_probe_at = self.now + self.failure_timeout;
@@ -411,6 +453,7 @@ impl Membership {
         node.is_written_off = node.session.is_none();
         node.record.draining = true;
         cx.write(node.record.put());
+        self.has_news = true;
     }
 
     /// Takes a node off the roster, and tells it to exit if it is up.
@@ -430,35 +473,45 @@ impl Membership {
         leaving.record.last_stamp =
             leaving.drained_at.filter(|_| departure == Departure::Drained).or(last_stamp);
         self.roster.remove(node, departure, cx);
-        self.detector.unwatch(node);
-        self.still_silent.remove(&node);
-        self.health.forget(node);
-        self.cuts.remove_node(node);
+        self.forget_session(node);
         self.crashes.take_incident(node);
     }
 
-    /// Notes that a run of this epoch depends on these nodes.
+    /// Notes that a run of this epoch relies on these nodes, for all that their standings allow.
     pub fn engage(&mut self, nodes: &BTreeSet<NodeId>) {
-        nodes.iter().for_each(|&node| self.roster.node_mut(node).set_engaged(true));
+        for &id in nodes {
+            let node = self.roster.node_mut(id);
+            node.duty = node.standing.rights().keeps;
+        }
+    }
+
+    /// Notes that no run relies on these nodes any more.
+    pub fn release<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeId>) {
+        nodes.into_iter().for_each(|&node| self.roster.node_mut(node).duty = Duty::None);
     }
 
     /// Keeps a silent machine out of the ring without ending the epoch.
     pub fn bypass(&mut self, nodes: BTreeSet<NodeId>) {
         let machine = nodes.first().map(|&node| self.roster.process(node).machine.as_str());
         info!(machine, "working on without a silent machine");
-        nodes.iter().for_each(|&node| self.roster.node_mut(node).set_engaged(false));
+        self.release(&nodes);
         self.bypassed = nodes;
+        self.has_news = true;
     }
 
-    /// Returns the nodes that were bypassed.
-    pub fn end_bypass(&mut self) -> BTreeSet<NodeId> {
-        std::mem::take(&mut self.bypassed)
+    /// Relies on the nodes that were bypassed again, since one has spoken.
+    pub fn end_bypass(&mut self) {
+        for node in std::mem::take(&mut self.bypassed) {
+            self.roster.node_mut(node).duty = Duty::Compute;
+        }
+        self.has_news = true;
     }
 
-    /// As [`Self::end_bypass`], although they have not spoken. Their copies stay in doubt.
+    /// Ends a bypass although its nodes have not spoken, and returns them. That is no news: nothing is gained by giving them
+    /// work before the next judgement.
     pub fn abandon_bypass(&mut self) -> BTreeSet<NodeId> {
         self.still_silent.extend(&self.bypassed);
-        self.end_bypass()
+        std::mem::take(&mut self.bypassed)
     }
 
     /// Lets nothing start for a while.
@@ -470,7 +523,7 @@ impl Membership {
     pub fn next_epoch(&mut self, cx: &mut Context) {
         self.epoch.0 += 1;
         info!(epoch = %self.epoch, "a new epoch begins");
-        self.roster.iter_mut().for_each(|(_, node)| node.set_engaged(false));
+        self.roster.iter_mut().for_each(|(_, node)| node.duty = Duty::None);
         self.roster.sessions().for_each(|session| cx.send(session, Order::Epoch(self.epoch)));
     }
 }

@@ -12,6 +12,7 @@ use phantom_transport::Address;
 use super::Need;
 use super::health::Finding;
 use super::hung::DISK_HANGS;
+use super::standing::{Duty, Standing};
 use crate::ids::SessionId;
 use crate::tables::records::NodeRecord;
 
@@ -33,6 +34,9 @@ pub(super) struct Node {
     pub process: Process,
     /// While it is up.
     pub session: Option<Session>,
+    pub standing: Standing,
+    /// For what the runs of this epoch have relied on it.
+    pub duty: Duty,
     pub failures: u32,
     /// When its last session with this leader ended, if one has.
     pub failed_at: Option<Duration>,
@@ -72,17 +76,11 @@ pub(super) struct Session {
     pub withholds_since: Option<Duration>,
     /// Whether a restart would cost it some of its copies. None of them counts then, and it is given no work.
     pub is_endangered: bool,
-    /// Whether a run of this epoch has depended on it, so that its failure may interrupt work.
-    pub is_engaged: bool,
     /// Whether it has been told that it is [ready](phantom_protocol::Order::Ready).
     pub is_ready: bool,
-    /// The name of a node that it cannot reach or be reached by, if it is left out for that.
-    pub cut_from: Option<String>,
     /// Why it counts as slow, if it does.
     pub slow: Option<Finding>,
     pub slow_since: Duration,
-    /// Whether that alone keeps it out of the ring.
-    pub is_shunned: bool,
     /// The last fault of its disk, and until when work that needs that disk does not try again.
     pub disk_fault: Option<(Fault, Duration)>,
     /// Whether its disk has had a fault other than a lack of room, since it was last taken back.
@@ -101,6 +99,8 @@ impl Node {
             free_space: record.room.clone(),
             record,
             session: None,
+            standing: Standing::Down,
+            duty: Duty::None,
             failures: 0,
             failed_at: None,
             interruptions: 0,
@@ -145,12 +145,9 @@ impl Node {
             threads: hello.threads,
             withholds_since: hello.stock.is_withholding.then_some(now),
             is_endangered: hello.stock.is_endangered,
-            is_engaged: false,
             is_ready: false,
-            cut_from: None,
             slow: None,
             slow_since: Duration::ZERO,
-            is_shunned: false,
             disk_fault: None,
             has_failing_disk: false,
             quarantines: 0,
@@ -170,11 +167,16 @@ impl Node {
 
     /// Where other nodes can work with it, if they can.
     pub fn address(&self) -> Option<&Address> {
-        self.uncut_session().filter(|_| !self.is_hung()).map(|session| &session.address)
+        self.session.as_ref().filter(|_| self.standing.rights().is_read).map(|session| &session.address)
     }
 
-    fn uncut_session(&self) -> Option<&Session> {
-        self.session.as_ref().filter(|session| session.cut_from.is_none())
+    /// Whether its disk cannot be relied on to deliver what it lists.
+    pub fn has_unreliable_disk(&self) -> bool {
+        self.is_hung() || self.session.as_ref().is_some_and(|session| session.is_endangered)
+    }
+
+    pub fn has_failing_disk(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.has_failing_disk)
     }
 
     pub fn is_hung(&self) -> bool {
@@ -190,22 +192,8 @@ impl Node {
         self.session.is_none() && self.failed_at.is_none() && !self.is_spot()
     }
 
-    pub fn is_engaged(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.is_engaged)
-    }
-
     pub fn slow(&self) -> Option<Finding> {
         self.session.as_ref()?.slow
-    }
-
-    pub fn is_shunned(&self) -> bool {
-        self.session.as_ref().is_some_and(|session| session.is_shunned)
-    }
-
-    pub fn set_engaged(&mut self, is_engaged: bool) {
-        if let Some(session) = &mut self.session {
-            session.is_engaged = is_engaged;
-        }
     }
 
     pub fn is_quarantined(&self, now: Duration) -> bool {
@@ -225,6 +213,13 @@ impl Node {
         }
     }
 
+    pub fn forget_past_quarantine(&mut self, now: Duration) {
+        if let Some(session) = self.session.as_mut().filter(|session| now >= session.quarantined_until) {
+            session.quarantined_for = None;
+            session.has_failing_disk = false;
+        }
+    }
+
     /// Keeps it out for the shortest quarantine at least. That is for no new fault, so later ones are no longer for it.
     pub fn keep_out(&mut self, reason: &str, now: Duration) {
         if let Some(session) = &mut self.session {
@@ -237,30 +232,31 @@ impl Node {
         if self.is_hung() {
             return Some(DISK_HANGS.into());
         }
-        self.slow().map(|finding| match self.is_shunned() || self.record.draining {
+        self.slow().map(|finding| match self.standing == Standing::Shunned || self.record.draining {
             true => finding.to_string(),
             false => format!("{finding}; the others cannot do without it at present"),
         })
     }
 
     /// Why it is left out for its links, its disk or its failures, if it is.
-    fn exclusion(&self) -> Option<String> {
+    fn exclusion(&self, cut_from: Option<&str>) -> Option<String> {
         let session = self.session.as_ref()?;
-        let cut = session.cut_from.as_ref().map(|other| format!("it is cut off from {other}"));
+        let cut = cut_from.map(|other| format!("it is cut off from {other}"));
         let danger = || session.is_endangered.then(|| "its disk has damage that it cannot mend".into());
         cut.or_else(|| session.quarantined_for.clone()).or_else(danger)
     }
 
-    pub fn status(&self) -> NodeStatus {
+    /// `cut_from` is the name of the other end of the cut for which it sits out.
+    pub fn status(&self, cut_from: Option<&str>) -> NodeStatus {
         NodeStatus {
             process: Process { spot: self.is_spot(), ..self.record.process.clone() },
-            state: match self.uncut_session() {
+            state: match self.session.as_ref().filter(|_| cut_from.is_none()) {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
             },
             slow: self.slowness(),
-            left_out: self.exclusion(),
+            left_out: self.exclusion(cut_from),
             memory: self.memory.resident,
             allocated_memory: self.memory.allocated,
             peak_memory: self.memory.peak_resident,

@@ -9,8 +9,8 @@ use std::time::Duration;
 use phantom_protocol::Fault;
 use phantom_transport::Address;
 
-use super::Membership;
 use super::node::Node;
+use super::{Membership, Standing};
 use crate::ids::NodeId;
 
 /// For how long work leaves a failing disk alone that it cannot do without. It doubles with each of its quarantines.
@@ -60,7 +60,7 @@ impl Membership {
     fn may_return(&self, id: NodeId, node: &Node) -> bool {
         let is_lately_down = || self.now < node.failed_at.unwrap_or(self.took_over_at) + self.patience();
         match node.session {
-            Some(_) => node.address().is_none() || self.bypassed.contains(&id),
+            Some(_) => node.address().is_none() || node.standing == Standing::Bypassed,
             None => is_lately_down() || self.is_live_absentee(id, node),
         }
     }
@@ -71,7 +71,8 @@ impl Membership {
     /// while too few machines are sound, and those that may return would make up the number.
     pub fn excuses(&self, fault: &Fault, is_load: bool) -> bool {
         let Fault::Disk(address, _) = fault else { return false };
-        let is_dispensable = self.roster.at(address).is_some_and(|node| self.only_stores(node));
+        let is_dispensable =
+            self.roster.at(address).is_some_and(|node| self.standing(node) == Standing::StoresOnly);
         if is_dispensable || (!is_load && !fault.is_full_disk()) {
             return true;
         }

@@ -15,7 +15,6 @@ use super::holders::Spread;
 use super::node::Node;
 use super::{DISK_REST, Membership};
 use crate::ids::{LoadKey, NodeId};
-use crate::placement::Ring;
 
 /// A disk that says it has less room is not tried.
 const LEAST_ROOM: u64 = 1 << 20;
@@ -29,35 +28,40 @@ pub enum Need {
 }
 
 impl Membership {
-    /// The nodes that take new copies: the ring, and those that [only store](Self::only_stores).
-    pub fn storing_ring(&self) -> &Ring {
-        &self.storing_ring
-    }
-
-    /// Whether a node is quarantined, but takes copies because the ring lacks a second rack.
-    pub fn only_stores(&self, node: NodeId) -> bool {
-        self.storing_ring.contains(node) && !self.ring.contains(node)
-    }
-
     pub fn note_refused_copy(&mut self, node: NodeId) {
         self.roster.node_mut(node).refused_copy_at = Some(self.now);
+        self.has_news = true;
     }
 
-    /// `refusals` gives the most times that a node has refused any one piece of work since that work's last commit.
-    pub(super) fn choose_storing_ring(&self, refusals: impl Fn(NodeId) -> u32) -> Ring {
-        let working = self.ring.nodes();
-        if self.spread(working) != Spread::OneRack {
-            return self.ring.clone();
-        }
-        let adds_a_rack = |&(id, node): &(NodeId, &Node)| {
+    /// If the `ring` has one rack, the `fit` nodes of the others that take copies. `refusals` gives the most times that a node
+    /// has refused any one piece of work since that work's last commit.
+    pub(super) fn choose_second_rack(
+        &self,
+        ring: &[NodeId],
+        fit: &[NodeId],
+        refusals: impl Fn(NodeId) -> u32,
+    ) -> Vec<NodeId> {
+        let is_rested = |&(id, node): &(NodeId, &Node)| {
             let rest = || DISK_REST * (1 << refusals(id).min(MOST_DOUBLINGS));
-            self.spread([&working[0], &id]) == Spread::TwoRacks
+            node.refused_copy_at.is_none_or(|at| self.now >= at + rest())
+        };
+        let fit = fit.iter().filter_map(|&id| Some((id, self.roster.get(id)?)));
+        self.adding_a_rack_to(ring, fit).filter(is_rested).map(|(id, _)| id).collect()
+    }
+
+    /// If a ring has one rack, those of some `nodes` that are in another and may be able to take copies.
+    fn adding_a_rack_to<'a>(
+        &'a self,
+        ring: &'a [NodeId],
+        nodes: impl Iterator<Item = (NodeId, &'a Node)>,
+    ) -> impl Iterator<Item = (NodeId, &'a Node)> {
+        let has_one_rack = self.spread(ring) == Spread::OneRack;
+        let ordinary = ring.iter().find(|&&id| has_one_rack && !self.roster.process(id).spot);
+        nodes.filter(move |&(id, node)| {
+            ordinary.is_some_and(|ordinary| self.spread([ordinary, &id]) == Spread::TwoRacks)
                 && !node.record.draining
                 && node.free_space.as_ref().is_none_or(|(_, free)| free.bytes >= LEAST_ROOM)
-                && node.refused_copy_at.is_none_or(|at| self.now >= at + rest())
-        };
-        let others = self.reachable().filter(adds_a_rack).map(|(id, _)| id);
-        self.roster.ring_of(working.iter().copied().chain(others))
+        })
     }
 
     /// The nodes that only a quarantine keeps out of the ring, and that this work has yet to recall.
@@ -66,7 +70,7 @@ impl Membership {
             node.is_quarantined(self.now)
                 && !(self.ring.contains(id) || node.record.draining || node.recalled_for.contains(work))
         };
-        self.reachable().filter(is_recallable).map(|(id, _)| id).collect()
+        self.roster.fit().filter(is_recallable).map(|(id, _)| id).collect()
     }
 
     /// How many nodes a job that does not fit can have back at once. A quarantined one first gets the time to recover that
@@ -81,6 +85,7 @@ impl Membership {
         let node = self.roster.node_mut(id);
         node.recalled_for = open;
         node.session.as_mut().expect("a quarantined node is up").quarantined_until = self.now;
+        self.has_news = true;
     }
 
     /// Whether a node of the ring may be there only because some work does not fit without it.

@@ -9,6 +9,7 @@ use phantom_transport::Address;
 
 use super::former::is_of_same_folder;
 use super::node::Node;
+use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
@@ -90,18 +91,18 @@ impl Roster {
         self.nodes.get(&node).is_some_and(Node::is_hung)
     }
 
-    /// Whether a node sits out because it cannot reach another, or be reached by it.
-    pub fn is_cut_off(&self, node: NodeId) -> bool {
-        self.nodes[&node].session.as_ref().is_some_and(|session| session.cut_from.is_some())
+    /// One that has left the cluster is down.
+    pub fn standing(&self, node: NodeId) -> Standing {
+        self.nodes.get(&node).map_or(Standing::Down, |node| node.standing)
     }
 
-    /// Whether a node is out of the ring only because it is slow. Its copies are as sound as any.
-    pub fn is_shunned(&self, node: NodeId) -> bool {
-        self.nodes.get(&node).is_some_and(Node::is_shunned)
+    /// The nodes whose standing is one of some.
+    pub fn whose(&self, is_meant: impl Fn(Standing) -> bool) -> impl Iterator<Item = NodeId> {
+        self.iter().filter(move |(_, node)| is_meant(node.standing)).map(|(id, _)| id)
     }
 
     pub fn shunned(&self) -> impl Iterator<Item = NodeId> {
-        self.iter().filter(|(_, node)| node.is_shunned()).map(|(id, _)| id)
+        self.whose(|standing| standing == Standing::Shunned)
     }
 
     /// The nodes that have a session.
@@ -152,8 +153,8 @@ impl Roster {
     /// The addresses of those of `nodes` that sit out for a cut, and whose disks answer.
     pub fn cut_off_addresses(&self, nodes: &[NodeId]) -> Vec<Address> {
         let answering = nodes.iter().filter_map(|node| self.nodes.get(node)).filter(|node| !node.is_hung());
-        let sessions = answering.filter_map(|node| node.session.as_ref());
-        sessions.filter(|it| it.cut_from.is_some()).map(|it| it.address.clone()).collect()
+        let cut_off = answering.filter(|node| node.standing.cut_from().is_some());
+        cut_off.filter_map(|node| Some(node.session.as_ref()?.address.clone())).collect()
     }
 
     /// On how many machines these nodes are. Spot machines do not count, because nothing may depend on them.
@@ -182,7 +183,8 @@ impl Roster {
     pub fn statuses(&self) -> Vec<NodeStatus> {
         let mut nodes: Vec<_> = self.nodes.values().collect();
         nodes.sort_by_key(|node| (node.name().len(), node.name()));
-        nodes.into_iter().map(Node::status).collect()
+        let far_end = |node: &Node| self.get(node.standing.cut_from()?).map(Node::name);
+        nodes.into_iter().map(|node| node.status(far_end(node))).collect()
     }
 }
 
@@ -206,6 +208,11 @@ impl Roster {
 
     pub(super) fn iter_mut(&mut self) -> impl Iterator<Item = (NodeId, &mut Node)> {
         self.nodes.iter_mut().map(|(&id, node)| (id, node))
+    }
+
+    /// The nodes that work, or may be made to.
+    pub(super) fn fit(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.iter().filter(|(_, node)| node.standing.rights().is_fit)
     }
 
     pub(super) fn get(&self, node: NodeId) -> Option<&Node> {

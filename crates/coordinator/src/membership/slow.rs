@@ -16,6 +16,7 @@ use tracing::{info, warn};
 
 use super::Membership;
 use super::health::Peer;
+use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 
@@ -59,11 +60,11 @@ impl Membership {
         self.health.request_check_up();
     }
 
-    /// Orders the measurements that are due, and says whether a node has become slow or well.
-    pub fn review_health(&mut self, cx: &mut Context) -> bool {
+    /// Orders the measurements that are due.
+    pub fn review_health(&mut self, cx: &mut Context) {
         // While many nodes are late, a measurement would show the general strain and add to it.
         if self.detector.is_strained() {
-            return false;
+            return;
         }
         let peers = self.roster.iter().filter(|(id, _)| !self.bypassed.contains(id));
         let peers = peers
@@ -91,8 +92,8 @@ impl Membership {
         if has_changed {
             let slow = self.slow_addresses();
             self.roster.sessions().for_each(|session| cx.send(session, Order::Avoid(slow.clone())));
+            self.has_news = true;
         }
-        has_changed
     }
 
     /// Decides which slow nodes are worth shunning. There are `stakes` for those in the ring.
@@ -137,6 +138,7 @@ impl Membership {
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
     pub fn set_needs_slow_nodes(&mut self, needs_them: bool) {
         self.needs_slow_nodes = needs_them;
+        self.has_news = true;
     }
 
     /// Whether the ring could be made larger at once, with slow nodes.
@@ -164,13 +166,12 @@ impl Membership {
         }
         let mut slow: Vec<_> =
             sound.iter().filter_map(|&id| Some((id, self.roster.get(id)?.slow()?))).collect();
+        let is_shunned = |id| self.standing(id) == Standing::Shunned;
         slow.retain(|&(id, _)| {
-            self.roster.is_shunned(id) || self.health.toll(id).is_some_and(|toll| toll.forfeit.is_some())
+            is_shunned(id) || self.health.toll(id).is_some_and(|toll| toll.forfeit.is_some())
         });
         // Those that are shunned already come first, so that two slow nodes do not take turns.
-        slow.sort_by_key(|&(id, finding)| {
-            (!self.roster.is_shunned(id), (finding.speed / finding.typical * 1e6) as u64)
-        });
+        slow.sort_by_key(|&(id, finding)| (!is_shunned(id), (finding.speed / finding.typical * 1e6) as u64));
         for (candidate, _) in slow {
             let rest = sound.iter().filter(|&id| *id != candidate && !shunned.contains(id));
             let can_store = self.roster.count_machines(rest.clone()) >= self.copies
@@ -182,25 +183,17 @@ impl Membership {
         shunned
     }
 
-    /// Says whether these differ from the nodes that were shunned before.
-    pub(super) fn mark_shunned(&mut self, shunned: &BTreeSet<NodeId>) -> bool {
-        let mut has_changed = false;
+    /// Counts what it throws away to shun these nodes, which were not shunned before.
+    pub(super) fn note_shunned(&mut self, nodes: impl Iterator<Item = NodeId>) {
         let mut forfeit = Duration::ZERO;
-        for (id, node) in self.roster.iter_mut() {
-            let is_shunned = shunned.contains(&id);
-            let Some(session) = node.session.as_mut().filter(|it| it.is_shunned != is_shunned) else {
-                continue;
-            };
-            has_changed = true;
-            session.is_shunned = is_shunned;
+        for id in nodes {
+            let node = self.roster.get(id).expect("it has been judged");
+            let Some((session, toll)) = node.session.as_ref().zip(self.health.toll(id)) else { continue };
             let slow_for = self.now - session.slow_since;
-            if let Some(toll) = self.health.toll(id).filter(|_| is_shunned) {
-                let undone = toll.forfeit.unwrap_or_default();
-                warn!(node = node.name(), ?slow_for, lost = ?toll.lost, ?undone, "a slow node is shunned");
-                forfeit = forfeit.max(undone);
-            }
+            let undone = toll.forfeit.unwrap_or_default();
+            warn!(node = node.name(), ?slow_for, lost = ?toll.lost, ?undone, "a slow node is shunned");
+            forfeit = forfeit.max(undone);
         }
         self.note_forfeit(forfeit);
-        has_changed
     }
 }

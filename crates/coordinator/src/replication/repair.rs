@@ -13,7 +13,7 @@ use phantom_transport::Address;
 use super::arrangement::{Arrangement, ArrangementId};
 use super::inventory::Entry;
 use crate::ids::NodeId;
-use crate::membership::Membership;
+use crate::membership::{Membership, Standing};
 use crate::placement::ByShard;
 
 /// These bound how stale a task can grow while it is carried out.
@@ -239,7 +239,7 @@ fn find_remedies(
             };
             let others = present[shard].iter().filter(|&node| !replicas.contains(node) && is_idle(*node));
             // A quarantined node may fail again at any moment, and what was dropped for it would be copied each time.
-            let is_lasting = !replicas.iter().any(|&node| members.only_stores(node));
+            let is_lasting = !replicas.iter().any(|&node| members.standing(node) == Standing::StoresOnly);
             let spares =
                 others.filter(|&node| roster.is_draining(*node) || (is_lasting && !widens_spread(node)));
             remedies.extend(spares.map(|&node| remedy(node, Action::Drop, roster.addresses(replicas))));

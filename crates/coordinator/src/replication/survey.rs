@@ -102,8 +102,9 @@ impl Survey {
         let roster = members.roster();
         let is_down =
             |node| roster.contains(node) && roster.session_of(node).is_none() && !roster.is_hung(node);
-        let counted = holders
-            .filter(|&node| (members.counts_copies_at(node) || is_down(node)) && !roster.process(node).spot);
+        let counted = holders.filter(|&node| {
+            (members.standing(node).copies_count() || is_down(node)) && !roster.process(node).spot
+        });
         let machines: BTreeSet<_> = counted.map(|node| &roster.process(node).machine).collect();
         machines.into_iter().cloned().collect()
     }

@@ -138,9 +138,9 @@ fn mend(
 ) -> Option<(NodeId, Want)> {
     let roster = members.roster();
     let pieces = copies.iter().map(|&(_, pieces)| pieces).max()?;
-    let kept = copies
-        .iter()
-        .filter(|&&(node, own)| own == pieces && !roster.is_draining(node) && members.counts_copies_at(node));
+    let kept = copies.iter().filter(|&&(node, own)| {
+        own == pieces && !roster.is_draining(node) && members.standing(node).copies_count()
+    });
     let kept = Vec::from_iter(kept.map(|&(node, _)| node));
     if members.are_spread(&kept) {
         return None;

@@ -31,7 +31,7 @@ impl Group {
     pub fn new(assignment: &[NodeId], members: &Membership) -> Self {
         let assigned: BTreeSet<_> = assignment.iter().collect();
         let ring = members.ring().nodes();
-        let storing = members.storing_ring().nodes().iter().filter(|&&node| members.only_stores(node));
+        let storing = members.storing_ring().nodes().iter().filter(|&&node| !members.ring().contains(node));
         let nodes: Vec<_> =
             ring.iter().chain(storing).copied().filter(|node| assigned.contains(node)).collect();
         let rank_of: BTreeMap<_, _> = nodes.iter().copied().zip(0u32..).collect();

@@ -10,7 +10,7 @@ use super::Runs;
 use super::group::Group;
 use crate::context::Context;
 use crate::ids::LayoutId;
-use crate::membership::{Membership, Roster};
+use crate::membership::{Duty, Membership, Roster};
 
 pub struct Layout {
     pub id: LayoutId,
@@ -90,9 +90,11 @@ impl Runs {
         }
     }
 
-    /// Drops the layouts that have lost a member from the ring, except those that are stalled because of it.
+    /// Drops the layouts that have a member which may no longer compute, except those that are stalled because of it.
     pub fn drop_broken_layouts(&mut self, members: &Membership, cx: &mut Context) {
-        let is_whole = |group: &Group| group.nodes().iter().all(|&node| members.ring().contains(node));
+        let is_whole = |group: &Group| {
+            group.nodes().iter().all(|&node| members.standing(node).rights().keeps == Duty::Compute)
+        };
         self.drop_layouts_where(
             |layout| !layout.is_stalled && !is_whole(&layout.group),
             members.roster(),

@@ -134,6 +134,7 @@ fn config() -> Config {
         founding_wait: Duration::ZERO,
         abandoned_term: 0,
         is_restless: false,
+        checks_invariants: true,
         seed: 1,
         started_at: 0,
     }
