@@ -24,8 +24,8 @@ impl Cluster {
         let mut attempted = BTreeSet::new();
         for attempt in self.runs.attempts() {
             let work = &attempt.work;
-            // The nodes that only store are members of an attempt that completes a load.
-            let duty = if matches!(work, Work::Load(_)) { Duty::Store } else { Duty::Compute };
+            // A sum runs where it is stored, and so does the end of a load.
+            let duty = if matches!(work, Work::Load(_) | Work::Sum(_)) { Duty::Store } else { Duty::Compute };
             assert_kept(attempt.group.nodes(), duty, work);
             if !matches!(work, Work::Layout(_) | Work::Export(_)) && !rerouting.contains(&attempt.run) {
                 attempt.replicas.iter().for_each(|replicas| assert_kept(replicas, Duty::Store, work));
