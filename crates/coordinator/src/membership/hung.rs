@@ -11,9 +11,6 @@ use super::Membership;
 use super::node::Node;
 use crate::ids::NodeId;
 
-/// What `status` says of such a node, and what the node is told when it asks to join.
-pub(super) const DISK_HANGS: &str = "its disk has stopped answering";
-
 impl Membership {
     /// Takes a node's word on its disk, and says whether the node has failed. It has not while the disks of most
     /// machines stall: they then share a cause, and to leave them all out would only make everything look lost.

@@ -11,11 +11,12 @@ use phantom_transport::Address;
 
 use super::Need;
 use super::health::Finding;
-use super::hung::DISK_HANGS;
 use super::standing::{Duty, Standing};
 use crate::ids::SessionId;
 use crate::tables::records::NodeRecord;
 
+/// What `status` says of a node whose disk hangs, and what the node is told when it asks to join.
+pub(super) const DISK_HANGS: &str = "its disk has stopped answering";
 /// How long a node is kept out of the ring after its disk's first fault. Each further one doubles it, up to a point.
 const QUARANTINE: Duration = Duration::from_secs(15);
 /// After this many interruptions in a row a node is quarantined like a bad disk. Otherwise one that fails as often
