@@ -1,6 +1,6 @@
 # `leiden` fell below Louvain on graphs of a few large groups
 
-**State:** mended, but for rare misses.
+**State:** mended. No search can make the bound certain, but no miss is known.
 
 **Found by** an independent test of the clients.
 
@@ -15,8 +15,12 @@ Searching only the coarsest levels again, 16 times, helped on none of the 20. On
 Beginning one of the eight at two thirds of the resolution changed none of 184 jobs on 43 graphs by over 0.005, and was dropped. On the graph that is left, 5 of 16 seeds miss either way.
 No number of searches makes the bound certain, since the reference's one search may be luckier than all.
 
-**Test.** `test_a_few_large_groups_are_not_left_merged` in `python/tests/test_heavy_vertices.py`, whose last case is expected to fail.
+**The graph that was left.** Its best partition joins two large communities, which gains only once some of their vertices have moved. So a graph that is searched more than
+once now ends with two searches that start from its best communities, at 0.8 and 0.6 of the resolution for one iteration. All of 32 seeds then reach 0.4034, where 8 had stayed at 0.3921.
+On 100 graphs, six jobs each, about a dozen jobs rose by 0.005 to 0.02. Taking the best of several shuffled searches of each small level left those 8 seeds where they were, and was dropped.
 
-**Cost.** A graph with fewer than about 24 communities of equal volume takes 2 to 8 times as many searches, each with up to three more iterations. Small graphs get those iterations too.
+**Test.** `test_a_few_large_groups_are_not_left_merged` in `python/tests/test_heavy_vertices.py`.
+
+**Cost.** A graph with fewer than about 24 communities of equal volume takes 2 to 8 times as many searches, each with up to three more iterations. Two more searches follow, which start from the best and are short. Small graphs get those iterations too.
 
 **Attempt to break it.** None yet.

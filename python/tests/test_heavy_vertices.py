@@ -48,15 +48,13 @@ def planted(seed):
     return pa.table({"src": src, "dst": dst, "w": random.lognormal(0, 1, len(src))})
 
 
-UNLUCKY = pytest.mark.xfail(raises=phantom.WrongResult, reason="leiden-below-louvain-on-few-large-groups")
-
-
 @pytest.mark.parametrize(
     ("seed", "settings"),
     [
         (114, {}),
         (94, {"weight": "w", "resolution": 0.5}),
-        pytest.param(90, {"resolution": 0.77}, marks=UNLUCKY),
+        (90, {"resolution": 0.77}),
+        (90, {"resolution": 0.77, "seed": 1}),
     ],
 )
 def test_a_few_large_groups_are_not_left_merged(cluster, name, tmp_path, seed, settings):

@@ -51,11 +51,18 @@ fn searches(ends: u64, squares: u64, [_, Sum(of_communities)]: Score) -> u64 {
     by_size.max(by_weights.min(affordable))
 }
 
+/// A merger of two large communities may gain only once their vertices have moved. So a graph that is searched more than once ends
+/// with further searches from its best communities, whose first iterations have these shares of the resolution.
+const MERGING_SHARES: [f64; 2] = [0.8, 0.6];
+
 /// By how much an iteration raises the job's `resolution`.
 ///
 /// The first moves can spread one community over several groups, and nothing parts those again. So most searches after the first
 /// begin with smaller communities, and let them merge over a few iterations.
-fn excess(resolution: f64, Progress { searches, iterations, .. }: Progress) -> f64 {
+fn excess(resolution: f64, Progress { searches, mergers, iterations, .. }: Progress) -> f64 {
+    if let Some(merger) = mergers.checked_sub(1) {
+        return if iterations == 0 { (MERGING_SHARES[merger as usize] - 1.0) * resolution } else { 0.0 };
+    }
     const STEPS: [f64; 3] = [2.0, 1.0, 0.25];
     let steps = &STEPS[STEPS.len() - searches as usize % (STEPS.len() + 1)..];
     steps.get(iterations as usize).map_or(0.0, |step| step * resolution.max(1.0))
@@ -74,6 +81,8 @@ pub struct Leiden {
 #[repr(C)]
 struct Progress {
     searches: u64,
+    /// How many of the [merging](MERGING_SHARES) searches have begun.
+    mergers: u64,
     /// Of the present search.
     iterations: u64,
     /// The modularity after its last iteration, and the highest of any.
@@ -97,11 +106,14 @@ impl Algorithm for Leiden {
 
         let leader = graph.field();
         let best = graph.field();
-        let start = Progress { searches: 0, iterations: 0, latest: f64::MIN, highest: f64::MIN };
+        let start = Progress { searches: 0, mergers: 0, iterations: 0, latest: f64::MIN, highest: f64::MIN };
         let mut progress = graph.start_loop(start)?;
         loop {
             if progress.iterations == 0 {
-                graph.vertex_map(&vertices, |v| leader.set(v, v.address()));
+                let is_merging = progress.mergers > 0;
+                graph.vertex_map(&vertices, |v| {
+                    leader.set(v, if is_merging { best.get(v) } else { v.address() })
+                });
             }
             let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
             let excess = excess(resolution, *progress);
@@ -118,12 +130,15 @@ impl Algorithm for Leiden {
             if modularity - progress.latest < least_gain(progress.iterations)
                 || progress.iterations == MOST_ITERATIONS
             {
-                *progress = Progress { searches: progress.searches + 1, highest: progress.highest, ..start };
+                let searched = progress.searches + 1;
+                let is_merging = progress.mergers > 0 || searched >= searches(ends, squares, score);
+                let mergers = progress.mergers + u64::from(is_merging);
+                if is_merging && searched == 1 || mergers > MERGING_SHARES.len() as u64 {
+                    break;
+                }
+                *progress = Progress { searches: searched, mergers, highest: progress.highest, ..start };
             } else if excess == 0.0 {
                 progress.latest = modularity;
-            }
-            if progress.searches >= searches(ends, squares, score) {
-                break;
             }
             graph.next_round(&progress)?;
         }
