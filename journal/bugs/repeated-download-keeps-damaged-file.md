@@ -1,11 +1,14 @@
 # A repeated download keeps a file that has been damaged
 
-**State:** open. **Found by** an independent attempt to break the fixes.
+**State:** mended. **Found by** an independent attempt to break the fixes.
 
 **How it shows.** Something damages a downloaded file, and leaves its footer whole. The same `result --out` then says that it has written the rows, exits with 0, and leaves the file as it is (P44). `--replace` mends it.
 
 **Cause.** [The job's own file stays](repeated-download-rewrites-adopted-file.md), on the word of its footer.
 
-**The fix to try.** Compare its rows with the draft's, in any order. Their bytes or lengths cannot tell damage from another order. That has not been tried.
+**Fix.** The footer has a checksum of the pages. A repeat reads the file that it would keep, and on a mismatch fails and names `--replace`. A file of an earlier build has no checksum, and is kept unread.
 
-**Test.** `tests/sandboxed/test_repeated_download_keeps_damaged_file.py` is expected to fail.
+Comparing its rows with the draft's would have covered those too. But a job that was run again may differ in its floats' last bits, and its repeat would then have failed for no damage.
+
+**Test.** `a_repeated_download_keeps_no_damaged_file`, and `tests/sandboxed/test_repeated_download_keeps_damaged_file.py`, which was expected to fail.
+`a_repeated_download_changes_no_file_unasked` made "the same table in other bytes" by putting zeros before a file, which is damage. It now writes a sound file of another length.

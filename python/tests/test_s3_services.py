@@ -1,12 +1,15 @@
 """What real S3 services do: they lack requests, take their time, and give rights to a part of a bucket."""
 
+import io
 import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 import boto3
+import pyarrow.parquet as pq
 import pytest
+from moto.s3.models import S3Backend
 from moto.s3.responses import S3Response
 from moto.server import ThreadedMotoServer
 
@@ -82,6 +85,40 @@ def test_a_copy_may_take_longer_than_any_other_request(
     assert names(s3, "slow") == ["_SUCCESS", "result.parquet"]
 
 
+@pytest.mark.parametrize("spoils_plain_copies", [False, True])
+def test_a_server_that_spoils_copies_costs_no_table(
+    s3: Any, cluster: phantom.Cluster, monkeypatch: pytest.MonkeyPatch, spoils_plain_copies: bool
+) -> None:
+    def table() -> list[str]:
+        marker, *files = (it for it in names(s3, folder) if not it.startswith("."))
+        bodies = [s3.get_object(Bucket="lake", Key=f"{folder}/{it}")["Body"].read() for it in files]
+        assert marker == "_SUCCESS"
+        return pq.read_table(io.BytesIO(bodies[0])).column_names
+
+    def spoil(method: str) -> None:
+        def call(backend: Any, *arguments: Any, **options: Any) -> Any:
+            made = sound(backend, *arguments, **options)
+            copy = made or backend.get_object("lake", arguments[2])
+            copy.value = bytes(byte ^ 1 for byte in copy.value)
+            return made
+
+        sound = getattr(S3Backend, method)
+        monkeypatch.setattr(S3Backend, method, call)
+
+    folder = f"spoiling-{spoils_plain_copies}/a"
+    graph = cluster.graph("g")
+    graph.cc().save(f"s3://lake/{folder}")
+    later = graph.submit([{"name": "a", "algorithm": "pagerank"}])
+    spoil("upload_part_copy")
+    if spoils_plain_copies:
+        spoil("copy_object")
+        with pytest.raises(phantom.PhantomError, match="damaged a file of the new table"):
+            later.export(f"s3://lake/{folder[:-2]}", replace=True)
+    else:
+        later["a"].save(f"s3://lake/{folder}", replace=True)
+    assert table() == ["id", "component" if spoils_plain_copies else "rank"]
+
+
 def test_one_object_is_loaded_without_the_right_to_list(
     s3: Any, cluster: phantom.Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -132,6 +169,13 @@ def test_a_profile_gives_the_keys_and_the_region(
     for name, clue in [("role", "has no keys"), ("typo", "AWS_PROFILE names `typo`")]:
         monkeypatch.setenv("AWS_PROFILE", name)
         with pytest.raises(phantom.PhantomError, match=clue):
+            job.save("s3://lake/profile")
+
+    monkeypatch.delenv("AWS_PROFILE")
+    (tmp_path / "credentials").unlink()
+    for setting in ["role_arn", "sso_session", "credential_process"]:
+        (tmp_path / "config").write_text(f"[default]\nregion = eu-west-1\n{setting} = narrow\n")
+        with pytest.raises(phantom.PhantomError, match="`default` has no keys"):
             job.save("s3://lake/profile")
 
 

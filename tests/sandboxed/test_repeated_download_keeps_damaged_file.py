@@ -2,12 +2,9 @@
 
 import os
 
-import pytest
-
 from .rigs import SCRATCH, Cluster, write_file
 
 
-@pytest.mark.known_issue("repeated-download-keeps-damaged-file")
 def test_the_command_mends_the_file_or_fails() -> None:
     del os.environ["PHANTOM_REPLACE"]
     cluster = Cluster(2)

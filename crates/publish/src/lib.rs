@@ -51,5 +51,7 @@ fn cannot_write(path: &str, error: io::Error) -> Error {
 
 /// The error of a publisher that has used up its [`ATTEMPTS`].
 pub fn contested(path: &str) -> Error {
-    Error::at(path, "other downloads or exports keep writing there; try again when they have ended")
+    let reason = "other downloads or exports keep writing there, or the server keeps damaging its copies; \
+                  try again when they have ended";
+    Error::at(path, reason)
 }

@@ -17,6 +17,7 @@ use crate::{
 pub use crate::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, Publisher, RESULT_FILE, SUCCESS_FILE, Shape,
 };
+use phantom_store::file::File;
 use phantom_store::{Error, Mode, Moves, Outage, Place};
 
 /// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
@@ -94,11 +95,24 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
         let change = Change { litter, draft: name, ..Change::default() };
         // It is the very same table, but may have its rows in another order, and a lake's table may have adopted it.
         let is_in_place = contents.origins().map(|(name, _)| name).eq([RESULT_FILE]);
-        Ok(Some(match is_in_place && !publisher.replace {
-            true => Change { kept: [RESULT_FILE.to_owned()].into(), ..change },
-            false => Change { new: vec![(source, RESULT_FILE.to_owned())], ..change },
-        }))
+        if !is_in_place || publisher.replace {
+            return Ok(Some(Change { new: vec![(source, RESULT_FILE.to_owned())], ..change }));
+        }
+        refuse_damaged(&place)?;
+        Ok(Some(Change { kept: [RESULT_FILE.to_owned()].into(), ..change }))
     })
+}
+
+fn refuse_damaged(place: &Place) -> Result<(), Error> {
+    let entries = place.entries().map_err(|error| cannot_write(&place.path, error))?;
+    let Some(entry) = entries.iter().find(|entry| entry.name == RESULT_FILE) else { return Ok(()) };
+    let file = File::unpinned(place.show(RESULT_FILE), entry.len);
+    match phantom_tables::is_damaged(&file)? {
+        true => {
+            Err(Error::at(file, "this download has been damaged since; give --replace to write it again"))
+        }
+        false => Ok(()),
+    }
 }
 
 /// Removes the table in `folder` that would pass for the one that the `publisher` does not have. The folder need not exist.

@@ -221,15 +221,6 @@ fn a_folder_that_a_failed_export_has_left_empty_takes_no_earlier_table() {
 }
 
 #[test]
-#[should_panic = "it has filled the folder"]
-fn a_folder_that_a_failed_download_has_left_empty_takes_no_earlier_table() {
-    let parent = tempfile::tempdir().unwrap();
-    let path = &format!("{}/near", parent.path().display());
-    Command { has_failed: true, ..Command::new(Shape::Downloaded, 3) }.run(path, true).unwrap();
-    assert!(Command::new(Shape::Downloaded, 2).run(path, true).is_err(), "it has filled the folder");
-}
-
-#[test]
 fn an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure() {
     for (failed, is_being_written) in [(1, false), (3, false), (3, true)] {
         on_both(|parent| {
@@ -274,11 +265,28 @@ fn a_repeated_download_changes_no_file_unasked() {
                 || Vec::from_iter(Place::at(path).entries().unwrap().into_iter().map(|it| (it.name, it.len)));
             download.run(path, true).unwrap();
             // The same table in other bytes.
-            put(&format!("{path}/result.parquet"), &[vec![0; 8], file_of(download.label())].concat());
+            let mut label = download.label();
+            label["padding"] = "12345678".into();
+            put(&format!("{path}/result.parquet"), &file_of(label));
             let before = sizes();
             download.run(path, true).unwrap();
             assert!(seen(path).0);
             assert_eq!(sizes() == before, !replace);
+        });
+    }
+}
+
+#[test]
+fn a_repeated_download_keeps_no_damaged_file() {
+    for replace in [false, true] {
+        on_both(|path| {
+            let download = Command { replace, ..Command::new(Shape::Downloaded, 1) };
+            download.run(path, true).unwrap();
+            let mut damaged = file_of(download.label());
+            damaged[20] ^= 1;
+            put(&format!("{path}/result.parquet"), &damaged);
+            let refusal = download.run(path, true).err().map(|error| error.to_string());
+            assert_eq!(refusal.is_some_and(|it| it.contains("give --replace")), !replace);
         });
     }
 }

@@ -164,6 +164,10 @@ fn try_to_reveal(turn: &Turn, file: &Ready, name: &str) -> io::Result<()> {
             let fill = |upload: &Upload| upload.put(Default::default());
             uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy_small(to))
         }
+        Ready::InTurn(own) if turn.spoils_uploads => {
+            turn.about_to("reveal", name);
+            object(&turn.own, own)?.copy(object(&turn.place, name)?)
+        }
         Ready::InTurn(own) => {
             let fill = |upload: &Upload| upload.copy(object(&turn.own, own)?);
             uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy(to))

@@ -12,6 +12,7 @@
 
 mod copies;
 mod renames;
+mod trial;
 mod uploads;
 
 use std::collections::BTreeSet;
@@ -22,7 +23,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
-use phantom_store::{Entry, Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there};
+use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there};
 use serde::{Deserialize, Serialize};
 
 pub use self::copies::{is_naming, is_tombstone};
@@ -77,6 +78,8 @@ pub struct Turn {
     /// Whether files are still there that an overtaken publisher in S3 may have meant to remove. The turn is then left
     /// behind, so that the next publisher does not rely on them.
     must_stay: bool,
+    /// Whether its server has been seen to spoil a copy that is part of an upload, so that files are copied plainly.
+    spoils_uploads: bool,
     /// Whether dropping it has nothing left to do.
     is_closed: bool,
 }
@@ -188,6 +191,7 @@ impl Turn {
             fence,
             seen_at: seen_at.into(),
             must_stay: false,
+            spoils_uploads: false,
             is_closed: false,
         })
     }
@@ -283,6 +287,12 @@ impl Turn {
             self.about_to("prepare", name);
             Ok((self.fence.prepare(self, source, format!("{NEW_PREFIX}{number}"), name)?, name))
         })?;
+        if self.place.store().moves() == Moves::ByCopy && !ready.is_empty() {
+            if trial::has_spoilt_prepared(self)? {
+                return self.start_afresh("the server has damaged a copy");
+            }
+            self.spoils_uploads = trial::spoils_uploads(self)?;
+        }
         self.fence.prepare_removals(self, contents)?;
         // Whoever ends the turn from now on finds all that is in it.
         self.check()?;
@@ -299,6 +309,7 @@ impl Turn {
             self.sync()?;
         }
         self.place.for_each(&ready, |(file, name)| self.fence.reveal(self, file, name))?;
+        self.refuse_spoilt(&change)?;
         self.place.for_each(&earlier, |name| self.fence.remove(self, name))?;
         self.sync()?;
         self.place.for_each(&change.litter, |name| self.fence.remove(self, name))?;
@@ -306,10 +317,8 @@ impl Turn {
         // A request that an overtaken publisher had already sent may have been served late.
         let mut found = self.place.entries()?;
         found.retain(|entry| is_table_name(&entry.name));
-        let found = self.without_spoilt(found, &change)?;
         if !table.is_empty() && !found.iter().map(|entry| &entry.name).eq(table.iter().copied()) {
-            self.own.remove(MARKER)?;
-            return Err(io::Error::other("its files changed meanwhile"));
+            return self.start_afresh("its files changed meanwhile");
         }
         match table.is_empty() {
             true => self.check()?,
@@ -323,23 +332,30 @@ impl Turn {
         self.sync()
     }
 
-    /// Removes those of the `found` files that a `change` has had a server copy, and that have lost their footers on the way.
-    fn without_spoilt(&self, found: Vec<Entry>, change: &Change) -> io::Result<Vec<Entry>> {
-        let is_copied = self.place.store().moves() == Moves::ByCopy;
-        let copies = BTreeSet::from_iter(change.new.iter().filter(|_| is_copied).map(|(_, name)| name));
-        let verdicts = self.place.for_each(&found, |entry| {
-            match copies.contains(&entry.name)
-                && if_there(Origin::of(&self.place, entry))?.flatten().is_none()
-            {
-                true => self.fence.remove(self, &entry.name).map(|()| false),
-                false => Ok(true),
+    /// Ends the turn if a file that a `change` has had a server copy has lost its footer on the way, and removes that file.
+    fn refuse_spoilt(&self, change: &Change) -> io::Result<()> {
+        if self.place.store().moves() != Moves::ByCopy || change.new.is_empty() {
+            return Ok(());
+        }
+        let names = BTreeSet::from_iter(change.new.iter().map(|(_, name)| name));
+        let mut copies = self.place.entries()?;
+        copies.retain(|entry| names.contains(&entry.name));
+        let spoilt = self.place.for_each(&copies, |entry| {
+            match if_there(Origin::of(&self.place, entry))?.flatten() {
+                Some(_) => Ok(false),
+                None => self.fence.remove(self, &entry.name).map(|()| true),
             }
         })?;
-        Ok(found
-            .into_iter()
-            .zip(verdicts)
-            .filter_map(|(entry, is_sound)| is_sound.then_some(entry))
-            .collect())
+        if spoilt.contains(&true) {
+            return self.start_afresh("the server has damaged a copy");
+        }
+        Ok(())
+    }
+
+    /// Fails as an overtaken turn does, so that its publisher takes another.
+    fn start_afresh(&self, reason: &str) -> io::Result<()> {
+        self.own.remove(MARKER)?;
+        Err(io::Error::other(reason))
     }
 
     fn reveal_marker(&self) -> io::Result<()> {

@@ -41,7 +41,7 @@ impl Profile {
         }
     }
 
-    /// Adds what the `builder` lacks. A profile that was named and gives no keys is an error, since the machine's role
+    /// Adds what the `builder` lacks. A profile that gives no keys is an error if it was named or gets them in another way, since the machine's role
     /// would otherwise act in its place.
     pub fn complete(self, mut builder: AmazonS3Builder) -> io::Result<AmazonS3Builder> {
         let values = self.read();
@@ -59,13 +59,14 @@ impl Profile {
                 let latest = Mutex::new((Instant::now(), keys));
                 Ok(builder.with_credentials(Arc::new(Keys { profile: self, latest })))
             }
-            (None, None) => Ok(builder),
+            (None, None) if !values.keys().any(|name| is_way_to_keys(name)) => Ok(builder),
             (None, Some(name)) if values.is_empty() => Err(refusal(format!(
                 "AWS_PROFILE names `{name}`, which AWS's files do not have or cannot be read"
             ))),
-            (None, Some(name)) => Err(refusal(format!(
-                "the profile `{name}` has no keys, and Phantom neither signs in nor assumes its role; \
-                 set the variables that `aws configure export-credentials --format env` prints"
+            (None, name) => Err(refusal(format!(
+                "the profile `{}` has no keys, and Phantom neither signs in nor assumes its role; \
+                 set the variables that `aws configure export-credentials --format env` prints",
+                name.as_deref().unwrap_or("default")
             ))),
         }
     }
@@ -84,6 +85,13 @@ impl Profile {
         }
         values
     }
+}
+
+/// Whether a profile's setting says who acts, where others such as `region` do not.
+fn is_way_to_keys(setting: &str) -> bool {
+    let starts =
+        ["role_arn", "sso_", "login_session", "credential_process", "web_identity_token_file", "aws_"];
+    starts.iter().any(|start| setting.starts_with(start)) && setting != "aws_account_id"
 }
 
 fn keys_in(values: &Values) -> Option<Arc<AwsCredential>> {

@@ -64,6 +64,12 @@ pub struct Footer {
 }
 
 impl Footer {
+    /// What its writer has noted under a `key`.
+    pub fn value_of(&self, key: &str) -> Option<String> {
+        let mut pairs = self.metadata.file_metadata().key_value_metadata()?.iter();
+        pairs.find(|pair| pair.key == key).map(|pair| pair.value.clone().unwrap_or_default())
+    }
+
     pub fn read(file: &File, handle: &Handle) -> Result<Self, Error> {
         let place = locate(file, handle)?;
         let start = place.start;
@@ -279,8 +285,7 @@ pub fn result_label(file: &File, handle: &Handle) -> Result<Option<(String, Vec<
     let metadata = footer.metadata.file_metadata();
     // Arrow carries the label over into a file that a user makes from a result.
     let has_our_writer = metadata.created_by().is_some_and(|writer| writer.starts_with("parquet-rs "));
-    let mut pairs = metadata.key_value_metadata().into_iter().flatten();
-    let label = pairs.find(|pair| pair.key == LABEL_KEY).filter(|_| has_our_writer);
+    let label = footer.value_of(LABEL_KEY).filter(|_| has_our_writer);
     let columns = || footer.schema.fields().iter().map(|field| field.name().clone()).collect();
-    Ok(label.map(|pair| (pair.value.clone().unwrap_or_default(), columns())))
+    Ok(label.map(|label| (label, columns())))
 }

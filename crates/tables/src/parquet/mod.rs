@@ -14,6 +14,7 @@
 //! - `write` writes results and generated graphs.
 
 mod calendar;
+mod checksum;
 mod column;
 mod contain;
 mod convert;
@@ -31,6 +32,7 @@ mod verbatim;
 mod wide_deltas;
 mod write;
 
+pub use checksum::is_damaged;
 pub use footer::{Described, LABEL_KEY, describe, result_label, survey};
 pub use read::{Reader, read_whole};
 pub use verbatim::{Excerpt, Excerpts, decode_excerpt};

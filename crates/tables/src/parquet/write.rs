@@ -19,6 +19,7 @@ use phantom_format::columns::{Column, Field, Kind};
 use phantom_runtime::memory::with_room;
 use serde_json::json;
 
+use super::checksum::{self, Checked};
 use super::convert;
 
 /// Row groups are kept small, because readers divide a file by them and the writer holds one in memory.
@@ -42,7 +43,7 @@ fn usual_settings() -> WriterPropertiesBuilder {
 /// Writes one Parquet file: Snappy-compressed, with dictionaries for text.
 pub struct ParquetWriter<W: Write + Send> {
     schema: SchemaRef,
-    writer: ArrowWriter<W>,
+    writer: ArrowWriter<Checked<W>>,
 }
 
 impl<W: Write + Send> ParquetWriter<W> {
@@ -82,7 +83,7 @@ impl<W: Write + Send> ParquetWriter<W> {
             properties =
                 properties.set_column_dictionary_enabled(ColumnPath::from(field.name.as_str()), true);
         }
-        let writer = ArrowWriter::try_new(out, schema.clone(), Some(properties.build()))?;
+        let writer = ArrowWriter::try_new(Checked::new(out), schema.clone(), Some(properties.build()))?;
         Ok(Self { schema, writer })
     }
 
@@ -107,8 +108,11 @@ impl<W: Write + Send> ParquetWriter<W> {
     }
 
     /// Writes the footer, and returns the output, flushed but not synced.
-    pub fn finish(self) -> io::Result<W> {
-        let mut out = self.writer.into_inner()?;
+    pub fn finish(mut self) -> io::Result<W> {
+        self.writer.flush()?;
+        self.writer.sync()?;
+        self.annotate(checksum::KEY, &self.writer.inner().value());
+        let mut out = self.writer.into_inner()?.out;
         out.flush()?;
         Ok(out)
     }
@@ -147,13 +151,13 @@ fn pandas_types(nullable: &[Field]) -> String {
 /// Writes a file while holding only one column of one row group, however many columns there are.
 pub struct ColumnwiseWriter<W: Write + Send> {
     schema: SchemaRef,
-    file: SerializedFileWriter<W>,
+    file: SerializedFileWriter<Checked<W>>,
     encoders: ArrowRowGroupWriterFactory,
 }
 
 /// Some rows of a file, of which each column is given in turn.
 pub struct RowGroup<'a, W: Write + Send> {
-    group: SerializedRowGroupWriter<'a, W>,
+    group: SerializedRowGroupWriter<'a, Checked<W>>,
     fields: std::slice::Iter<'a, arrow_schema::FieldRef>,
     encoders: std::vec::IntoIter<ArrowColumnWriter>,
 }
@@ -167,7 +171,7 @@ impl<W: Write + Send> ColumnwiseWriter<W> {
 
     /// Writes the footer, and returns the output.
     pub fn finish(self) -> io::Result<W> {
-        Ok(self.file.into_inner()?)
+        Ok(self.file.into_inner()?.out)
     }
 }
 
