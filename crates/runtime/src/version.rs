@@ -6,11 +6,11 @@
 
 /// A node's folder: the pack files, the file of values, and every kind of blob that a pack may hold. Raise it
 /// whenever [`SHARD`] or [`OUTPUT`] is raised too, so that an older node does not start on the newer blobs.
-pub const NODE_FOLDER: Format = Format { name: "node folder", oldest: 1, current: 4 };
+pub const NODE_FOLDER: Format = Format { name: "node folder", oldest: 1, current: 5 };
 /// The pieces of a shard: keys, string ids, topology, the order of rows and edge columns, and the splits of a vertex table.
 pub const SHARD: Format = Format { name: "shard", oldest: 1, current: 3 };
 /// One job's output for one shard. Clients read it too.
-pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 4 };
+pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 5 };
 /// The catalogue in any store or backup: its head, its log, and the coordinator's records in that log.
 pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 11 };
 /// The `cluster.json` in the folder of a local cluster.

@@ -53,6 +53,21 @@ pub fn spelling(float: f64) -> String {
     (float + 0.0).to_string()
 }
 
+/// The [`plain`] form of so many `units` of the last of `scale` places.
+pub fn of_units(units: i128, scale: usize) -> String {
+    let digits = format!("{:0>width$}", units.unsigned_abs(), width = scale + 1);
+    let (whole, fraction) = digits.split_at(digits.len() - scale);
+    let fraction = fraction.trim_end_matches('0');
+    [if units < 0 { "-" } else { "" }, whole, if fraction.is_empty() { "" } else { "." }, fraction].concat()
+}
+
+/// The inverse of [`of_units`].
+pub fn units(plain: &str, scale: usize) -> Option<i128> {
+    let (whole, fraction) = plain.split_once('.').unwrap_or((plain, ""));
+    let padding = 10i128.checked_pow(scale.checked_sub(fraction.len())? as u32)?;
+    [whole, fraction].concat().parse::<i128>().ok()?.checked_mul(padding)
+}
+
 /// Orders two numbers by their [`plain`] forms.
 pub fn order(a: &str, b: &str) -> Ordering {
     let size = |text: &str| text.find('.').unwrap_or(text.len());
@@ -68,10 +83,10 @@ pub fn order(a: &str, b: &str) -> Ordering {
 pub type Precision = [u8; 2];
 
 /// The most digits that Arrow's decimals have.
-const MOST_DIGITS: usize = 76;
+pub const MOST_DIGITS: usize = 76;
 
 /// The most digits that Spark, DuckDB and Polars read as a decimal.
-const USUAL_DIGITS: usize = 38;
+pub const USUAL_DIGITS: usize = 38;
 
 /// The narrowest precision that holds some others, if any does. It has over 38 digits only if one of them has, and
 /// otherwise gives up digits before the point, which values seldom need. [`merge`] fails at one that does.
@@ -143,6 +158,7 @@ pub fn paired<T>(
 pub fn merged_fields(fields: &[Field]) -> Vec<Field> {
     let merged = |(field, (), digits): (&Field, (), Option<()>)| match digits.and(field.precision) {
         Some(precision) => Field { precision: Some(precision), ..Field::new(&field.name, Kind::Text) },
+        None if field.kind == Kind::Text => Field { precision: field.precision, ..Field::new(&field.name, Kind::Text) },
         None => Field::new(&field.name, field.kind),
     };
     paired(fields, std::iter::repeat(())).map(merged).collect()
@@ -172,6 +188,12 @@ pub fn merge(fields: &[Field], columns: Vec<Column>) -> Result<Vec<Column>, Stri
         }
     };
     paired(fields, columns).map(merged).collect()
+}
+
+/// The floats and the digits of a [merged](merge) decimal.
+pub fn split(merged: &LargeStringArray) -> [Column; 2] {
+    let floats = merged.iter().map(|plain| plain?.parse::<f64>().ok());
+    [Column::Float(floats.collect()), Column::Text(merged.iter().map(|plain| digits(plain?)).collect())]
 }
 
 #[cfg(test)]

@@ -7,10 +7,12 @@
 use phantom_runtime::varint;
 use phantom_runtime::version::OUTPUT;
 
+use crate::columns::decimal::{self, Precision};
 use crate::columns::{Bitmap, Column};
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::MAX_SHARD_VERTICES;
 use crate::graph::{keys, packed};
+use crate::jobs::{Cell, Number, Numbers, Units};
 
 /// The most columns that a part may have.
 const MAX_COLUMNS: usize = 32;
@@ -22,6 +24,8 @@ const INTEGERS: u8 = 4;
 const DOUBLES: u8 = 5;
 const DATES: u8 = 6;
 const TIMESTAMPS: u8 = 7;
+const BOOLEANS: u8 = 8;
+const DECIMALS: u8 = 9;
 /// Is added to the tag of a column that may hold NULLs.
 const NULLABLE: u8 = 0x80;
 
@@ -60,6 +64,10 @@ pub enum Values {
     Dates(Vec<i32>),
     /// Microseconds since 1970. Version 3 had none.
     Timestamps(Vec<i64>),
+    /// Version 4 had none.
+    Booleans(Bitmap),
+    /// Decimals, in units of their last place. Version 4 had none.
+    Decimals(Precision, Vec<i128>),
 }
 
 /// One of the columns that a job computed, with a value for each row of its [`Part`].
@@ -69,6 +77,14 @@ pub struct ResultColumn {
     pub column: Column,
     /// Whether it names vertices, which the user must see as ids.
     pub holds_keys: bool,
+    /// If it is a decimal, its precision. The column is then text, as a [merged](decimal::merge) decimal is.
+    pub precision: Option<Precision>,
+}
+
+impl From<Column> for ResultColumn {
+    fn from(column: Column) -> Self {
+        Self { column, holds_keys: false, precision: None }
+    }
 }
 
 impl Part {
@@ -109,9 +125,32 @@ impl From<Values> for PartColumn {
 }
 
 impl PartColumn {
+    /// The column of some `numbers`, unless one of them is an overflow.
+    pub fn of_cells(numbers: Numbers, cells: &[Cell]) -> Option<Self> {
+        let units = || cells.iter().filter_map(|&cell| Units(cell).get());
+        let values = match numbers {
+            Numbers::Floats => Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect()),
+            Numbers::Booleans => Values::Booleans(units().map(|it| it != 0).collect()),
+            Numbers::Integers => Values::Integers(units().map(|it| it as i64).collect()),
+            Numbers::Decimals(precision) => Values::Decimals(precision, units().collect()),
+            Numbers::Dates => Values::Dates(units().map(|it| it as i32).collect()),
+            Numbers::Timestamps => Values::Timestamps(units().map(|it| it as i64).collect()),
+        };
+        let [null, overflow] = match numbers {
+            Numbers::Floats => [Number::NULL, Number::OVERFLOWED].map(|it| [it.0, 0]),
+            _ => [Units::NULL.0, Units::OVERFLOWED.0],
+        };
+        (!cells.contains(&overflow)).then(|| Self { present: Some(Bitmap::matching(cells, |cell| cell != null)), values })
+    }
+
     fn widen(self) -> ResultColumn {
         let holds_keys = matches!(self.values, Values::Keys(_));
+        let precision = if let Values::Decimals(precision, _) = self.values { Some(precision) } else { None };
         let mut column = match self.values {
+            Values::Booleans(truths) => Column::Bool(truths.as_arrow().clone().into()),
+            Values::Decimals([_, scale], units) => {
+                Column::Text(units.into_iter().map(|it| Some(decimal::of_units(it, scale.into()))).collect())
+            }
             Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
             Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
             Values::Doubles(doubles) => Column::floats(doubles),
@@ -123,7 +162,7 @@ impl PartColumn {
             let mut positions = 0..;
             column = column.take((0..present.len()).map(|row| present.get(row).then(|| positions.next())?));
         }
-        ResultColumn { column, holds_keys }
+        ResultColumn { column, holds_keys, precision }
     }
 
     fn put(&self, out: &mut Vec<u8>, rows: usize) {
@@ -135,6 +174,8 @@ impl PartColumn {
             Values::Doubles(doubles) => (DOUBLES, doubles.len()),
             Values::Dates(days) => (DATES, days.len()),
             Values::Timestamps(times) => (TIMESTAMPS, times.len()),
+            Values::Booleans(truths) => (BOOLEANS, truths.len()),
+            Values::Decimals(_, units) => (DECIMALS, units.len()),
         };
         if let Some(present) = &self.present {
             out.push(tag | NULLABLE);
@@ -152,6 +193,14 @@ impl PartColumn {
             Values::Doubles(doubles) => put_around_mode(out, bytemuck::cast_slice(doubles), put_halves),
             Values::Dates(days) => packed::put(out, bytemuck::cast_slice(days)),
             Values::Timestamps(times) => put_halves(out, times),
+            Values::Booleans(truths) => _ = put_set(out, truths),
+            Values::Decimals(precision, units) => {
+                out.extend(precision);
+                // The sign goes last, so that a small negative number has no high bits either.
+                for shift in [0, 64] {
+                    put_halves(out, &Vec::from_iter(units.iter().map(|it| ((it << 1 ^ it >> 127) >> shift) as i64)));
+                }
+            }
         }
     }
 
@@ -167,10 +216,20 @@ impl PartColumn {
             DOUBLES => Values::Doubles(bytemuck::cast_vec(read_around_mode(reader, count, read_halves)?)),
             DATES => Values::Dates(bytemuck::cast_vec(packed::read(reader, count)?)),
             TIMESTAMPS => Values::Timestamps(read_halves(reader, count)?),
+            BOOLEANS => Values::Booleans(read_set(reader, count)?.0),
+            DECIMALS => read_decimals(reader, count)?,
             _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
         Ok(Self { present, values })
     }
+}
+
+fn read_decimals(reader: &mut Reader, count: usize) -> Result<Values, Malformed> {
+    let [digits, scale] = [reader.byte()?, reader.byte()?];
+    ensure((scale.max(1)..=decimal::MOST_DIGITS as u8).contains(&digits), "a decimal has no such precision")?;
+    let words = read_halves(reader, count)?.into_iter().zip(read_halves(reader, count)?);
+    let signs_last = words.map(|(low, high)| u128::from(high as u64) << 64 | u128::from(low as u64));
+    Ok(Values::Decimals([digits, scale], signs_last.map(|it| (it >> 1) as i128 ^ -((it & 1) as i128)).collect()))
 }
 
 /// The high halves of counts are mostly zero, as are the low halves of whole floats, and then pack into almost nothing.

@@ -2,14 +2,14 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::columns::Value;
+use crate::columns::{Value, decimal};
 use crate::graph::part::ResultColumn;
 
 /// Where a row stands by its job's first column. The least is the best, and NULLs come last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Standing {
     /// A number that sorts as the row should.
-    Value(i64),
+    Value(i128),
     /// The value is NULL, or the job has no column.
     Null,
 }
@@ -28,11 +28,17 @@ impl Standing {
         move |row| {
             let Some(first) = columns.first() else { return Self::Null };
             let ascending = match first.column.get(row) {
-                Value::Int(value) => value,
+                Value::Int(value) => value.into(),
                 Value::Float(value) => {
                     // The bits of a magnitude sort as it does.
-                    let magnitude = value.abs().to_bits() as i64;
+                    let magnitude = value.abs().to_bits() as i128;
                     if value < 0.0 { -magnitude } else { magnitude }
+                }
+                Value::String(plain)
+                    if let (Ok(plain), Some([_, scale])) = (str::from_utf8(plain), first.precision)
+                        && let Some(units) = decimal::units(plain, scale.into()) =>
+                {
+                    units
                 }
                 Value::Null | Value::String(_) => return Self::Null,
             };

@@ -1,5 +1,6 @@
 //! Values that an algorithm reads from the vertices' columns, and the form in which it is given them.
 
+use super::numbers::Numbers;
 use super::totals::Function;
 
 /// An expression that an algorithm wants evaluated for each vertex, or for each edge.
@@ -15,7 +16,7 @@ pub struct Measure {
     pub rows: Option<OverRows>,
 }
 
-/// How a [`Measure`] is aggregated over the stored rows at each vertex. A vertex's record is then the value of each function.
+/// How a [`Measure`] is aggregated over the stored rows at each vertex. A vertex's record is then the [words](Function::words) of each function.
 #[derive(Clone, Debug, PartialEq)]
 pub struct OverRows {
     /// In which roles a vertex has its rows, each of which is whether it is their source. There are one or both.
@@ -38,18 +39,34 @@ impl OverRows {
 /// What is wanted of a [`Measure`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Purpose {
-    /// Its [`Number`](super::Number).
+    /// Its [`Number`](super::Number), which is a float.
     Number,
-    /// A number that is never rounded, for the least or the greatest. It may be an [integer](Measured::gives_integers).
+    /// A number that is never rounded, to be added. The [type](Measured::numbers) of its values is its own.
+    Sum,
+    /// The same of a number or a time, for the least or the greatest.
     Extreme,
+    /// A float, for the standard deviation.
+    Spread,
     /// Only whether that is NULL, so it may be of any type.
     Presence,
     /// Two words that are equal only for equal values, or [`Measured::NO_KEY`] for NULL. Its text is a column's name.
     Key,
     /// Whether it is true. It reads only a row's own columns.
     Condition,
-    /// A number that reads only a row's own columns, and must be finite and not negative.
+    /// As [`Sum`](Self::Sum), for a number that reads only a row's own columns, and must be finite and not negative.
     Weight,
+}
+
+impl Purpose {
+    /// Whether its values keep their type, and are not made floats.
+    pub fn is_exact(self) -> bool {
+        matches!(self, Self::Sum | Self::Extreme | Self::Weight)
+    }
+
+    /// The most words that one of its values takes.
+    pub(super) fn term_words(self) -> usize {
+        1 + usize::from(self.is_exact())
+    }
 }
 
 impl Measure {
@@ -100,7 +117,7 @@ impl Measure {
     /// The most words that its records take for one vertex. It is found without parsing the expression.
     pub fn most_words(&self) -> usize {
         if let Some(rows) = &self.rows {
-            return rows.functions.len();
+            return rows.functions.iter().map(|function| function.words()).sum();
         }
         let terms = ["self", "other"].map(|end| self.text.matches(end).take(Self::MOST_TERMS).count());
         match (self.purpose, terms) {
@@ -108,7 +125,7 @@ impl Measure {
             (_, [own, other]) if self.is_of_edges && own > 0 && other > 0 => {
                 2 + Self::WIDEST_TERM * (own + other)
             }
-            _ => 1,
+            (purpose, _) => purpose.term_words(),
         }
     }
 }
@@ -132,8 +149,8 @@ impl End {
 pub struct Measured {
     /// Says how to read the records, to whoever made them.
     pub types: Vec<u8>,
-    /// Whether the measure's numbers are [integers](super::Number::of_integer).
-    pub gives_integers: bool,
+    /// The type of the measure's values.
+    pub numbers: Numbers,
     /// The words of a record, by end. There are none for an end that the measure does not read.
     pub widths: [usize; 2],
     /// The records in index order, by end.
@@ -168,29 +185,28 @@ impl Measured {
     /// The records at some indices.
     pub fn select(&self, indices: &[u32]) -> Self {
         let words = End::BOTH.map(|end| self.pick(end, indices));
-        Self { types: self.types.clone(), gives_integers: self.gives_integers, widths: self.widths, words }
+        Self { types: self.types.clone(), numbers: self.numbers, widths: self.widths, words }
     }
 
     /// Appends the form in which it is sent, and a checkpoint keeps it, which only the same build reads.
     pub fn put(&self, out: &mut Vec<u8>) {
-        out.extend(
-            [self.widths[0], self.widths[1], self.types.len(), self.gives_integers.into()]
-                .map(|count| count as u8),
-        );
+        out.extend([self.widths[0], self.widths[1], self.types.len()].map(|count| count as u8));
+        out.extend(self.numbers.to_bytes());
         out.extend(&self.types);
         self.words.iter().for_each(|words| out.extend_from_slice(bytemuck::cast_slice(words)));
     }
 
     /// The inverse of [`put`](Self::put), for a shard of so many vertices.
     pub fn take(bytes: &mut &[u8], vertices: usize) -> Option<Self> {
-        let [own, other, types, integers] = <[u8; 4]>::try_from(bytes.split_off(..4)?).ok()?.map(usize::from);
+        let [own, other, types] = <[u8; 3]>::try_from(bytes.split_off(..3)?).ok()?.map(usize::from);
+        let numbers = Numbers::from_bytes(bytes.split_off(..3)?.try_into().ok()?)?;
         let types = bytes.split_off(..types)?.to_vec();
         let mut words = |width: usize| {
             bytes.split_off(..width * vertices * size_of::<u64>()).map(bytemuck::pod_collect_to_vec)
         };
         Some(Self {
             types,
-            gives_integers: integers == 1,
+            numbers,
             widths: [own, other],
             words: [words(own)?, words(other)?],
         })

@@ -5,6 +5,7 @@
 mod batch;
 mod edge_query;
 mod measure;
+mod numbers;
 mod share;
 mod sources;
 mod tallies;
@@ -19,10 +20,11 @@ use serde::{Deserialize, Serialize};
 pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
 pub use edge_query::{EdgeQuery, Wanted};
 pub use measure::{End, Measure, Measured, OverRows, Purpose};
+pub use numbers::{Cell, Number, Numbers, Units};
 pub use share::Share;
 pub use sources::SourceList;
 pub use tallies::Tallies;
-pub use totals::{Function, Number, Numbers, Totals};
+pub use totals::{Fold, Function, Totals};
 pub use uses::{MAX_USES, Target, UsedResult, as_written};
 
 /// A vertex as its user names it.

@@ -1,164 +1,188 @@
-//! The running [`Totals`] of many vertices, in a third of the room, since each number that is added costs a cache line.
+//! The running [`Totals`] of many vertices, in as little room as their fold allows, since each number that is added costs a cache line.
 
 use std::collections::BTreeMap;
 
-use bytemuck::{Pod, Zeroable};
 use phantom_runtime::varint;
 
-use super::totals::{Function, Number, Totals, rank_of};
+use super::measure::Purpose;
+use super::numbers::Numbers;
+use super::totals::{Fold, Totals};
 
-/// A plain sum of fewer terms than this is off by under 1e-11 of their sizes.
+/// A plain sum of fewer floats than this is off by under 1e-11 of their sizes.
 const MOST_RECENT: u64 = 1 << 16;
 
 /// Totals by position. No number may be an overflow.
 pub struct Tallies {
-    recent: Vec<Recent>,
+    fold: Fold,
+    /// For each position, its rows and its NULLs in the halves of a word, and then the [kept words](kept_words) of its state.
+    recent: Vec<u64>,
     /// What has been moved out of `recent`, at the few positions that have had too many numbers.
     earlier: BTreeMap<usize, Totals>,
-    /// The greatest and the least, as [`Totals`] has them. It is empty unless they are wanted.
-    extremes: Vec<[u64; 2]>,
 }
 
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-struct Recent {
-    sum: f64,
-    rows: u32,
-    nulls: u32,
-}
-
-impl Recent {
-    fn totals(self) -> Totals {
-        Totals { rows: self.rows.into(), nulls: self.nulls.into(), sum: self.sum, ..Totals::NOTHING }
+/// How many words of a state matter while it has few numbers.
+const fn kept_words(fold: Fold) -> usize {
+    match fold {
+        Fold::Sum => 1,
+        Fold::Extremes => 2,
+        Fold::ExactSum | Fold::Spread => 3,
+        Fold::ExactExtremes => 4,
     }
+}
+
+/// A state that begins with these words.
+#[inline(always)]
+fn padded(words: &[u64]) -> [u64; 4] {
+    std::array::from_fn(|at| words.get(at).copied().unwrap_or(0))
 }
 
 impl Tallies {
-    /// The bytes that a position takes, if these functions are wanted.
-    pub fn bytes_for(functions: &[Function]) -> usize {
-        size_of::<Recent>() + if has_extremes(functions) { size_of::<[u64; 2]>() } else { 0 }
+    /// The most bytes that a position takes in a measure with this purpose.
+    pub fn bytes_for(purpose: Purpose) -> usize {
+        let widest = if purpose.term_words() == 1 { Numbers::Floats } else { Numbers::Integers };
+        size_of::<u64>() * (1 + kept_words(Fold::of(purpose, widest)))
     }
 
     /// So many positions, of which none has had a number.
-    pub fn new(len: usize, functions: &[Function]) -> Self {
-        Self {
-            recent: bytemuck::zeroed_vec(len),
-            earlier: BTreeMap::new(),
-            extremes: bytemuck::zeroed_vec(if has_extremes(functions) { len } else { 0 }),
+    pub fn new(len: usize, fold: Fold) -> Self {
+        Self { fold, recent: vec![0; len * (1 + kept_words(fold))], earlier: BTreeMap::new() }
+    }
+
+    /// Adds each of the numbers in some words at its position.
+    pub fn add(&mut self, positions: &[u32], terms: &[u64]) {
+        match self.fold {
+            Fold::Sum => self.add_by(Fold::Sum, positions, terms),
+            Fold::ExactSum => self.add_by(Fold::ExactSum, positions, terms),
+            Fold::Extremes => self.add_by(Fold::Extremes, positions, terms),
+            Fold::ExactExtremes => self.add_by(Fold::ExactExtremes, positions, terms),
+            Fold::Spread => self.add_by(Fold::Spread, positions, terms),
         }
     }
 
-    /// Adds each of some numbers at its position.
-    pub fn add(&mut self, positions: &[u32], numbers: &[Number]) {
+    /// It is inlined so that each fold has a loop of its own.
+    #[inline(always)]
+    fn add_by(&mut self, fold: Fold, positions: &[u32], terms: &[u64]) {
         const AHEAD: usize = 24;
-        for (at, (&position, number)) in positions.iter().zip(numbers).enumerate() {
-            phantom_runtime::prefetch(&self.recent, *positions.get(at + AHEAD).unwrap_or(&0) as usize);
-            let recent = &mut self.recent[position as usize];
-            let is_null = *number == Number::NULL;
-            recent.sum += f64::from_bits(std::hint::select_unpredictable(is_null, 0, number.0));
-            recent.nulls += u32::from(is_null);
-            recent.rows += 1;
-            if u64::from(recent.rows) == MOST_RECENT {
+        let width = 1 + kept_words(fold);
+        for (at, (&position, term)) in positions.iter().zip(terms.chunks_exact(fold.term_words())).enumerate() {
+            phantom_runtime::prefetch(&self.recent, *positions.get(at + AHEAD).unwrap_or(&0) as usize * width);
+            let recent = &mut self.recent[position as usize * width..][..width];
+            let of_term = fold.state_of(term);
+            let counts = [u64::from(recent[0] as u32) - (recent[0] >> 32), of_term.is_some().into()];
+            let state = fold.merge([padded(&recent[1..]), of_term.unwrap_or_default()], counts);
+            recent[1..].copy_from_slice(&state[..width - 1]);
+            recent[0] += 1 | u64::from(of_term.is_none()) << 32;
+            if u64::from(recent[0] as u32) == MOST_RECENT {
                 self.merge(position as usize, Totals::NOTHING);
             }
-        }
-        if self.extremes.is_empty() {
-            return;
-        }
-        for (&position, number) in positions.iter().zip(numbers) {
-            self.widen(position as usize, number.get().map(rank_of).map_or([0; 2], |rank| [rank, !rank]));
         }
     }
 
     /// The totals at each position.
     pub fn iter(&self) -> impl Iterator<Item = Totals> {
-        self.recent.iter().enumerate().map(|(position, recent)| {
-            let [greatest, least] = self.extremes.get(position).copied().unwrap_or_default();
-            let totals = Totals { greatest, least, ..recent.totals() };
+        self.recent.chunks_exact(1 + kept_words(self.fold)).enumerate().map(|(position, recent)| {
+            let totals = totals_of(self.fold, recent);
             self.earlier.get(&position).map_or(totals, |earlier| earlier.plus(totals))
         })
     }
 
-    /// Appends a message for other tallies of the same functions. `places` ascend, and say what each position is there.
+    /// Appends a message for other tallies of the same fold. `places` ascend, and say what each position is there.
     pub fn put(&self, places: impl Iterator<Item = usize>, out: &mut Vec<u8>) {
+        let kept = kept_words(self.fold);
         let mut last = 0;
-        for (place, totals) in places.zip(self.iter()).filter(|(_, totals)| totals.rows > 0) {
-            let sum = Function::Total.of(totals).0;
+        for (place, totals) in places.zip(self.iter()).filter(|(_, totals)| totals.rows() > 0) {
+            let mut state = totals.state;
+            if self.fold == Fold::Sum {
+                state[0] = totals.float_sum().to_bits();
+            }
+            // A bit for each word says whether it is sent. Zeros are not.
+            let sent = state[..kept].iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
             let gap = (place - std::mem::replace(&mut last, place)) as u64;
-            for number in [gap, totals.rows, totals.nulls << 1 | u64::from(sum != 0)] {
+            for number in [gap, totals.rows(), totals.nulls << kept | sent] {
                 varint::put(out, number);
             }
-            let words = [sum, totals.greatest, totals.least];
-            out.extend_from_slice(bytemuck::cast_slice(&words[self.words_sent(sum != 0)]));
+            state[..kept].iter().filter(|&&word| word != 0).for_each(|word| out.extend(word.to_le_bytes()));
         }
     }
 
     /// Adds what [`put`](Self::put) has written, unless it is malformed.
     pub fn take_in(&mut self, bytes: &mut &[u8]) -> Option<()> {
+        let kept = kept_words(self.fold);
+        let positions = self.recent.len() / (1 + kept);
         let mut position = 0usize;
         while !bytes.is_empty() {
             let [gap, rows, nulls] = [varint::read(bytes)?, varint::read(bytes)?, varint::read(bytes)?];
-            position = position.checked_add(gap as usize).filter(|&it| it < self.recent.len())?;
-            let mut words = [0u64; 3];
-            let sent = bytemuck::cast_slice_mut(&mut words[self.words_sent(nulls & 1 == 1)]);
-            sent.copy_from_slice(bytes.split_off(..sent.len())?);
-            let [sum, extremes @ ..] = words;
-            self.merge(
-                position,
-                Totals { rows, nulls: nulls >> 1, sum: f64::from_bits(sum), ..Totals::NOTHING },
-            );
-            if !self.extremes.is_empty() {
-                self.widen(position, extremes);
+            position = position.checked_add(gap as usize).filter(|&it| it < positions)?;
+            let mut state = [0; 4];
+            for at in (0..kept).filter(|at| nulls >> at & 1 == 1) {
+                state[at] = u64::from_le_bytes(bytes.split_off(..size_of::<u64>())?.try_into().ok()?);
             }
+            self.merge(position, Totals::new(self.fold, rows, nulls >> kept, state));
         }
         Some(())
     }
 
-    /// Which of the sum, the greatest and the least a message has.
-    fn words_sent(&self, has_sum: bool) -> std::ops::Range<usize> {
-        usize::from(!has_sum)..if self.extremes.is_empty() { 1 } else { 3 }
-    }
-
     fn merge(&mut self, position: usize, totals: Totals) {
-        let all = std::mem::replace(&mut self.recent[position], Recent::zeroed()).totals().plus(totals);
-        if all.rows < MOST_RECENT {
-            self.recent[position] = Recent { sum: all.sum, rows: all.rows as u32, nulls: all.nulls as u32 };
+        let kept = kept_words(self.fold);
+        let recent = &mut self.recent[position * (1 + kept)..][..1 + kept];
+        let all = totals_of(self.fold, recent).plus(totals);
+        if all.rows() < MOST_RECENT {
+            recent[0] = all.rows() | all.nulls << 32;
+            recent[1..].iter_mut().zip(all.state).for_each(|(recent, word)| *recent = word);
         } else {
+            recent.fill(0);
             let earlier = self.earlier.entry(position).or_insert(Totals::NOTHING);
             *earlier = earlier.plus(all);
         }
     }
-
-    #[inline]
-    fn widen(&mut self, position: usize, [greatest, least]: [u64; 2]) {
-        let known = &mut self.extremes[position];
-        *known = [known[0].max(greatest), known[1].max(least)];
-    }
 }
 
-fn has_extremes(functions: &[Function]) -> bool {
-    functions.iter().any(|function| function.needs_extremes())
+#[inline]
+fn totals_of(fold: Fold, recent: &[u64]) -> Totals {
+    Totals::new(fold, (recent[0] as u32).into(), recent[0] >> 32, padded(&recent[1..]))
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::jobs::Function::{Count, CountRows, Deviation, Greatest, Least, Sum};
+    use crate::jobs::{Number, Units};
+
+    /// The totals of a hub that has three `terms` five million times on one node, and one `more` on another.
+    fn of_a_hub(fold: Fold, terms: &[u64], more: &[u64]) -> Totals {
+        let mut sent = Tallies::new(2, fold);
+        (0..5_000_000).for_each(|_| sent.add(&[1, 1, 1], terms));
+        let mut message = Vec::new();
+        sent.put([2, 6].into_iter(), &mut message);
+        let mut received = Tallies::new(7, fold);
+        received.add(&[6], more);
+        received.take_in(&mut &message[..]).unwrap();
+        assert_eq!(received.iter().filter(|totals| totals.rows() > 0).count(), 1);
+        let totals = received.iter().last().unwrap();
+        assert_eq!([CountRows, Count].map(|it| it.of(totals, Numbers::Floats)[0]), [15_000_001, 10_000_001]);
+        totals
+    }
 
     #[test]
     fn a_hubs_totals_stay_precise_and_survive_a_message() {
-        use Function::{Count, CountRows, Greatest, Least, Sum};
-        let mut sent = Tallies::new(2, &[Least]);
-        let numbers = [0.1, 0.3].map(Number::of);
-        (0..5_000_000).for_each(|_| sent.add(&[1, 1, 1], &[numbers[0], Number::NULL, numbers[1]]));
-        let mut message = Vec::new();
-        sent.put([2, 6].into_iter(), &mut message);
-        let mut received = Tallies::new(7, &[Least]);
-        received.add(&[6], &[Number::of(-4.0)]);
-        received.take_in(&mut &message[..]).unwrap();
-
-        assert_eq!(received.iter().filter(|totals| totals.rows > 0).count(), 1);
-        let value = |function: Function| function.of(received.iter().last().unwrap()).get().unwrap();
-        assert_eq!([CountRows, Count, Least, Greatest].map(value), [15_000_001.0, 10_000_001.0, -4.0, 0.3]);
+        let terms = [Number::of(0.1).0, Number::NULL.0, Number::of(0.3).0];
+        let value = |function: crate::jobs::Function| {
+            let totals = of_a_hub(Fold::of(function.purpose(), Numbers::Floats), &terms, &[Number::of(-4.0).0]);
+            f64::from_bits(function.of(totals, Numbers::Floats)[0])
+        };
+        assert_eq!([Least, Greatest].map(value), [-4.0, 0.3]);
         assert!((value(Sum) - 1_999_996.0).abs() < 1e-5, "{}", value(Sum));
+        assert!((value(Deviation) - (0.01f64 + 4.2 * 4.2 / 10_000_001.0).sqrt()).abs() < 1e-9, "{}", value(Deviation));
+    }
+
+    #[test]
+    fn a_hubs_exact_totals_round_nothing() {
+        let (numbers, vast) = (Numbers::Decimals([38, 2]), 10i128.pow(37));
+        let terms = [Units::of(vast + 1).0, Units::NULL.0, Units::of(-vast).0];
+        let value = |function: crate::jobs::Function| {
+            let totals = of_a_hub(Fold::of(function.purpose(), numbers), terms.as_flattened(), &Units::of(-4).0);
+            Units(function.of(totals, numbers)).get().unwrap()
+        };
+        assert_eq!([Sum, Least, Greatest].map(value), [4_999_996, -vast, vast + 1]);
     }
 }
