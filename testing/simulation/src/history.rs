@@ -44,6 +44,7 @@ pub(crate) fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mu
     let mut workload =
         Workload::begin(Client::new(world, Calm), Spec::new(Model::Rmat, 500), "partial", &jobs)?;
     workload.run(&jobs, None, true, false, None)?;
+    workload.client.age(seed)?;
     Ok(workload.client)
 }
 
@@ -84,7 +85,7 @@ pub(crate) fn submission(key: &str) -> Result<Submission> {
 
 pub(crate) fn submit(client: &mut Client, key: &str) -> Result<()> {
     let submission = submission(key)?;
-    client.call(|service| {
+    client.command(|service| {
         let submission = submission.clone();
         async move { service.submit(submission).await }
     })??;
