@@ -48,7 +48,7 @@ impl SharedAlgorithm for Aggregate {
                 },
                 by_neighbour: self.over == Over::Neighbours,
                 filter: None,
-                functions: self.values.functions_of(number).collect(),
+                functions: self.values.functions_of(number).to_vec(),
             };
             Measure { rows: Some(rows), ..measure }
         };
@@ -62,12 +62,12 @@ impl SharedAlgorithm for Aggregate {
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
         let [job @ Self { values, direction, over, .. }] = jobs else { unreachable!("it has one lane") };
         if graph.reads_stored_rows() {
-            let output = values.output_readings(graph);
+            let output = values.output_readings(graph).await?;
             graph.answer(0, output).await;
             return Ok(());
         }
         let vertices = graph.vertices();
-        let columns = values.columns(graph);
+        let mut kept = Vec::new();
         for (number, measure) in job.measures().iter().enumerate() {
             if !graph.is_open(0) {
                 return Ok(());
@@ -77,7 +77,7 @@ impl SharedAlgorithm for Aggregate {
             let combiner = readings.0.first().map(|shard| Quantity::parse(measure)?.combiner(shard, &[]));
             let combiner =
                 combiner.transpose().map_err(|error| Error::Failed(error.in_measure(&measure.text)))?;
-            let with_extremes = values.wants_extremes(number);
+            let (kind, width) = (values.fold(number, &readings), readings.numbers().words());
             let fold = |EdgeRuns { records, ends }: EdgeRuns, totals: &mut Vec<Totals>| {
                 let (Some(combiner), Some(&edges)) = (&combiner, ends.last()) else { return };
                 let numbers =
@@ -85,12 +85,12 @@ impl SharedAlgorithm for Aggregate {
                 let numbers = numbers.expect("only an edge column can fail");
                 let mut start = 0;
                 let runs = ends.iter().map(|&end| std::mem::replace(&mut start, end as usize)..end as usize);
-                totals.extend(runs.map(|run| Totals::of(&numbers[run], with_extremes)));
+                totals.extend(runs.map(|run| Totals::of(kind, &numbers[width * run.start..width * run.end])));
             };
             let totals = graph.gather(*direction, *over, &readings, fold).await?;
-            values.fill(graph, &columns, number, &vertices, &totals).await?;
+            kept.push(values.finish(graph, number, &vertices, &totals).await?);
         }
-        let output = values.output(graph, &vertices, &columns);
+        let output = values.output(graph, &vertices, &kept).await?;
         graph.answer(0, output).await;
         Ok(())
     }

@@ -1,12 +1,15 @@
 //! Each vertex's numbers of distinct neighbours and of rows, in and out, and with a `weight` its sums.
 
-use phantom_engine::{Direction, Graph, Output, Result};
-use phantom_format::jobs::{Function, Measure, Number, Numbers, OverRows, Purpose};
+use phantom_engine::{Direction, Graph, Members, Output, Result};
+use phantom_format::jobs::{Cell, Function, Measure, OverRows, Purpose};
 use serde::Deserialize;
 
 use crate::algorithm::Algorithm;
+use crate::values::{cells_of, column_of};
 
 const COLUMNS: [&str; 6] = ["in_degree", "out_degree", "in_rows", "out_rows", "in_sum", "out_sum"];
+/// Those of a measure with a weight. Any other has only the first.
+const FUNCTIONS: [Function; 2] = [Function::CountRows, Function::Total];
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,14 +24,15 @@ impl Algorithm for Degrees {
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         if graph.reads_stored_rows() {
-            // The sums are the second functions of the measures of rows.
-            let places = [(0, 0), (1, 0), (2, 0), (3, 0), (2, 1), (3, 1)];
-            let kinds = places.map(|(_, word)| if word == 0 { Numbers::Counts } else { Numbers::Floats });
-            let places = places.map(|(measure, word)| (graph.readings(measure), word));
-            let kinds = &kinds[..self.columns().len()];
-            return Ok(graph.output_numbers(&graph.vertices(), kinds, |v, column| {
-                Number(places[column].0.of(v)[places[column].1])
-            }));
+            let readings = [0, 1, 2, 3, 2, 3].map(|measure| graph.readings(measure));
+            let column = |members: Members, at: usize| {
+                let function = FUNCTIONS[at / 4];
+                let cells = cells_of(members, function, &FUNCTIONS, |v, word| readings[at].of(v)[word]);
+                column_of(COLUMNS[at], function.gives(readings[at].numbers()), &cells)
+            };
+            let columns = self.columns().len();
+            let row_bytes = size_of::<u64>() * columns + 2 * size_of::<Cell>();
+            return graph.output_columns(&graph.vertices(), columns, row_bytes, column).await;
         }
         let in_degree = graph.degrees(Direction::In).await?;
         let out_degree = graph.degrees(Direction::Out).await?;
@@ -41,8 +45,7 @@ impl Algorithm for Degrees {
     fn row_measures(&self) -> Vec<Measure> {
         let measure = |(by_neighbour, is_source): (bool, bool)| {
             let weight = self.weight.clone().filter(|_| !by_neighbour);
-            let functions =
-                [Function::CountRows].into_iter().chain(weight.as_ref().map(|_| Function::Total)).collect();
+            let functions = FUNCTIONS[..1 + usize::from(weight.is_some())].to_vec();
             Measure {
                 purpose: if weight.is_some() { Purpose::Weight } else { Purpose::Presence },
                 text: weight.unwrap_or_else(|| "0".into()),

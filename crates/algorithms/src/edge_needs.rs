@@ -76,7 +76,7 @@ pub fn timeline_bytes(entry: &Entry, jobs: &[&Job], census: &Census, copies: Cop
 pub fn folding_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
     let far_ends = if census.slots == 0 { 0 } else { OverRows::far_ends_at_once(census.edge_ends / 2) };
     let of_sweep = |measures: &[Measure]| {
-        let tallies = measures.iter().flat_map(|it| &it.rows).map(|rows| Tallies::bytes_for(&rows.functions));
+        let tallies = measures.iter().map(|measure| Tallies::bytes_for(measure.purpose));
         let vertex = tallies.sum::<usize>() + size_of::<u64>() * Measure::most_words_of_parts(measures);
         (census.vertices + far_ends) * vertex as u64 + BLOCK_BYTES * census.edge_ends
     };

@@ -3,8 +3,9 @@
 //! It is ρ-stepping (Dong, Gu, Sun and Zhang, SPAA 2021). A vertex whose distance has fallen waits to tell its neighbours. In each
 //! round only the nearest of those do, since the distances of the others are likely to fall again.
 
-use phantom_engine::{Direction, Edge, Error, Graph, Merge, Min, Or, Output, Result, Vertex};
-use phantom_format::jobs::{Number, Numbers, Wanted};
+use phantom_engine::{Direction, Edge, Error, Graph, Members, Merge, Min, Or, Output, Result, Vertex};
+use phantom_format::graph::Values;
+use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
@@ -76,9 +77,10 @@ impl Algorithm for ShortestPaths {
                         "the weights along a path add up to more than a float holds".into(),
                     ));
                 }
-                return Ok(
-                    graph.output_numbers(&reached, &[Numbers::Floats], |v, _| Number(distance.get(v).0))
-                );
+                let column = |members: Members, _| {
+                    Ok(Values::Doubles(members.map(|v| f64::from_bits(distance.get(v).0))).into())
+                };
+                return graph.output_columns(&reached, 1, 2 * size_of::<f64>(), column).await;
             }
             graph.for_each_received(&mailbox, accept);
             graph.next_round(&rounds)?;

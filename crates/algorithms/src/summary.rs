@@ -3,7 +3,7 @@
 //! The smallest id of a group is its *leader*. Members send it their numbers, which merge on the way, and read its totals.
 
 use phantom_engine::{Cost, Graph, Needs, Result, Vertex};
-use phantom_format::jobs::{Measure, Measured, Number, Purpose, Totals, Wanted};
+use phantom_format::jobs::{Measure, Measured, Purpose, Totals, Wanted};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -46,23 +46,23 @@ impl SharedAlgorithm for Summary {
         let members = graph.filter(&graph.vertices(), |v| keys.of(v) != Measured::NO_KEY);
         let leader = graph.group(&members, |v| [keys.of(v)[0], keys.of(v)[1]]).await?;
         let rows = graph.filter(&members, |v| !one_row || leader.get(v) == v.address());
-        let columns = values.columns(graph);
+        let mut kept = Vec::new();
         for measure in 0..values.count_measures() {
             if !graph.is_open(0) {
                 return Ok(());
             }
             let readings = graph.readings(measure);
-            let with_extremes = values.wants_extremes(measure);
+            let fold = values.fold(measure, &readings);
             let mut totals = graph.field();
-            let own = |v: Vertex| Totals::of(&[Number(readings.of(v)[0])], with_extremes);
+            let own = |v: Vertex| Totals::of(fold, readings.of(v));
             graph.send_to(&members, |v| (leader.get(v), own(v)), &totals).await?;
             if !one_row {
                 let of_leaders = std::mem::replace(&mut totals, graph.field());
                 graph.read(&members, |v| leader.get(v), &of_leaders, &totals).await?;
             }
-            values.fill(graph, &columns, measure, &rows, &totals).await?;
+            kept.push(values.finish(graph, measure, &rows, &totals).await?);
         }
-        let output = values.output(graph, &rows, &columns);
+        let output = values.output(graph, &rows, &kept).await?;
         graph.answer(0, output).await;
         Ok(())
     }

@@ -1,78 +1,110 @@
-//! A job's `values`: output columns, each an aggregate function of an expression.
+//! A job's `values`: output columns, each an expression over aggregate functions.
 //!
-//! Values that have the same expression share one [`Measure`], and so one superstep. But the least and the greatest have
-//! their own, because what is added is rounded to a float.
+//! Calls that have the same argument share one [`Measure`], and so one superstep, if the same totals serve them: a count, a sum
+//! and a mean do, and so do the least and the greatest. A vertex then has a few words for each function of each measure, of
+//! which the columns are made a shard at a time.
 
 use std::collections::BTreeMap;
 
-use phantom_engine::{Cost, Error, Field, Graph, Needs, Or, Output, Result, Vertices};
-use phantom_format::jobs::{Function, Measure, Number, Numbers, Purpose, Totals};
+use phantom_engine::{Cost, Error, Field, Graph, Members, Needs, Or, Output, Readings, Result, Vertex, Vertices};
+use phantom_filter::{Calculation, Call, Quantity};
+use phantom_format::graph::PartColumn;
+use phantom_format::jobs::{Cell, Fold, Function, Measure, Numbers, Purpose, Totals};
 use serde::Deserialize;
 
 const MOST_VALUES: usize = 32;
 const LONGEST_NAME: usize = 200;
+/// Each costs a superstep or a share of a sweep, and memory for every vertex.
+const MOST_MEASURES: usize = 128;
 
 #[derive(Deserialize)]
 #[serde(try_from = "BTreeMap<String, String>")]
 pub struct Values {
     /// In order of name.
     values: Vec<Value>,
-    /// Each distinct expression, and whether it is for the least or the greatest.
-    arguments: Vec<(String, bool)>,
+    arguments: Vec<Argument>,
 }
 
 struct Value {
     name: String,
-    function: Function,
-    /// The position of its expression. `count(*)` goes with the first.
-    argument: usize,
+    calculation: Calculation,
+    /// For each of its calls, the position of its argument, and its function.
+    calls: Vec<(usize, Function)>,
 }
 
-/// Splits a call into its function and its argument.
-fn parse_call(call: &str) -> Option<(Function, &str)> {
-    use Function::{Average, Count, CountRows, Greatest, Least, Sum};
-    let named = [("count", Count), ("sum", Sum), ("avg", Average), ("min", Least), ("max", Greatest)];
-    let (name, rest) = call.split_once('(')?;
-    let (_, function) = named.into_iter().find(|(known, _)| known.eq_ignore_ascii_case(name.trim()))?;
-    let argument = rest.trim_end().strip_suffix(')')?.trim();
-    Some((if (function, argument) == (Count, "*") { CountRows } else { function }, argument))
+/// An expression, and the distinct functions of it that one measure serves.
+struct Argument {
+    text: String,
+    functions: Vec<Function>,
+}
+
+/// Functions with the same family can share a measure.
+fn family(function: Function) -> Purpose {
+    match function.purpose() {
+        Purpose::Presence | Purpose::Number => Purpose::Sum,
+        other => other,
+    }
+}
+
+impl Argument {
+    /// That of the function which wants the most.
+    fn purpose(&self) -> Purpose {
+        let is_wanted = |&purpose: &Purpose| self.functions.iter().any(|it| it.purpose() == purpose);
+        let purposes = [Purpose::Extreme, Purpose::Spread, Purpose::Sum, Purpose::Number];
+        purposes.into_iter().find(is_wanted).unwrap_or(Purpose::Presence)
+    }
 }
 
 impl TryFrom<BTreeMap<String, String>> for Values {
     type Error = String;
 
-    fn try_from(calls: BTreeMap<String, String>) -> Result<Self, String> {
-        if !(1..=MOST_VALUES).contains(&calls.len()) {
-            return Err(format!("it must have 1 to {MOST_VALUES} entries, not {}", calls.len()));
+    fn try_from(texts: BTreeMap<String, String>) -> Result<Self, String> {
+        if !(1..=MOST_VALUES).contains(&texts.len()) {
+            return Err(format!("it must have 1 to {MOST_VALUES} entries, not {}", texts.len()));
         }
-        let mut values = Vec::new();
-        let mut arguments = Vec::new();
-        for (name, call) in calls {
+        let mut all = Self { values: Vec::new(), arguments: Vec::new() };
+        for (name, text) in texts {
             let is_plain = (1..=LONGEST_NAME).contains(&name.len()) && !name.contains(char::is_control);
             if !is_plain || name.eq_ignore_ascii_case("id") {
                 return Err(format!(
                     "{name:.200?} cannot name a column; use 1 to {LONGEST_NAME} printable bytes other than id"
                 ));
             }
-            let (function, text) = parse_call(&call).ok_or_else(|| {
-                format!("`{name}` must be count(*), or count, sum, avg, min or max of an expression")
-            })?;
-            let wanted = (text.to_owned(), function.needs_extremes());
-            let known = arguments.iter().position(|known| *known == wanted);
-            let argument = known.or((function == Function::CountRows).then_some(0)).unwrap_or_else(|| {
-                arguments.push(wanted);
-                arguments.len() - 1
-            });
-            values.push(Value { name, function, argument });
+            let calculation = Calculation::parse(&text).map_err(|error| error.in_value(&name))?;
+            let calls = calculation.calls().map(|call| (all.place(call), call.function)).collect();
+            all.values.push(Value { name, calculation, calls });
         }
-        if arguments.is_empty() {
-            arguments.push(("0".to_owned(), false));
+        if all.arguments.len() > MOST_MEASURES {
+            return Err(format!("it aggregates over {MOST_MEASURES} different expressions; split it among several jobs"));
         }
-        Ok(Self { values, arguments })
+        if all.arguments.is_empty() {
+            all.arguments.push(Argument { text: "0".into(), functions: Vec::new() });
+        }
+        if all.values.iter().any(|value| value.calls.contains(&(0, Function::CountRows))) {
+            all.arguments[0].functions.push(Function::CountRows);
+        }
+        Ok(all)
     }
 }
 
 impl Values {
+    /// The position of the argument that serves a call, which is added if need be. `count(*)` goes with the first.
+    fn place(&mut self, &Call { function, ref argument }: &Call) -> usize {
+        if function == Function::CountRows {
+            return 0;
+        }
+        let serves = |it: &Argument| it.text == *argument && family(it.functions[0]) == family(function);
+        let place = self.arguments.iter().position(serves).unwrap_or_else(|| {
+            self.arguments.push(Argument { text: argument.clone(), functions: Vec::new() });
+            self.arguments.len() - 1
+        });
+        let functions = &mut self.arguments[place].functions;
+        if !functions.contains(&function) {
+            functions.push(function);
+        }
+        place
+    }
+
     pub fn names(&self) -> Vec<String> {
         self.values.iter().map(|value| value.name.clone()).collect()
     }
@@ -83,89 +115,103 @@ impl Values {
     }
 
     pub fn measures(&self, is_of_edges: bool) -> Vec<Measure> {
-        let measure = |(number, (text, is_extreme)): (usize, &(String, bool))| {
-            let is_only_counted = self.functions_of(number).all(Function::counts);
-            let purpose = match (is_extreme, is_only_counted) {
-                (true, _) => Purpose::Extreme,
-                (false, true) => Purpose::Presence,
-                (false, false) => Purpose::Number,
-            };
-            Measure { text: text.clone(), is_of_edges, purpose, rows: None }
-        };
-        self.arguments.iter().enumerate().map(measure).collect()
+        let measure = |it: &Argument| Measure { text: it.text.clone(), is_of_edges, purpose: it.purpose(), rows: None };
+        self.arguments.iter().map(measure).collect()
     }
 
-    /// Whether the least or the greatest of a measure is wanted.
-    pub fn wants_extremes(&self, measure: usize) -> bool {
-        self.functions_of(measure).any(Function::needs_extremes)
+    /// The functions of a measure, in the order of their words.
+    pub fn functions_of(&self, measure: usize) -> &[Function] {
+        &self.arguments[measure].functions
     }
 
-    /// What it takes to hold the columns and to pack them, beside what `finding` the totals takes.
+    /// What the totals of a measure with these `readings` keep.
+    pub fn fold(&self, measure: usize, readings: &Readings) -> Fold {
+        Fold::of(self.arguments[measure].purpose(), readings.numbers())
+    }
+
+    /// What it takes to hold the functions' words and to pack the columns, beside what `finding` the totals takes.
     pub fn needs(&self, finding: Needs) -> Needs {
-        let row = size_of::<Number>() * self.values.len();
-        // A shard's columns are unpacked until all of them are packed.
-        Needs { state: finding.state + Cost::bytes(row), row_bytes: 2 * row, ..finding }
+        let words: usize = self.arguments.iter().map(|it| Function::words_of(&it.functions)).sum();
+        Needs { state: finding.state + Cost::bytes(size_of::<u64>() * words), row_bytes: self.row_bytes(), ..finding }
     }
 
-    /// A column for each value, still to be filled.
-    pub fn columns(&self, graph: &mut Graph) -> Vec<Field<Number>> {
-        self.values.iter().map(|_| graph.field()).collect()
+    /// A shard's columns are unpacked until all of them are packed. Each is made of the cells of its calls.
+    fn row_bytes(&self) -> usize {
+        let most_calls = self.values.iter().map(|value| value.calls.len()).max().unwrap_or(0);
+        size_of::<Cell>() * (self.values.len() + most_calls)
     }
 
-    /// Makes an output of some rows of the columns.
-    pub fn output(&self, graph: &mut Graph, rows: &Vertices, columns: &[Field<Number>]) -> Output {
-        graph.output_numbers(rows, &self.kinds(graph), |v, column| columns[column].get(v))
-    }
-
-    /// Makes an output of measures that have been aggregated over the stored rows.
-    pub fn output_readings(&self, graph: &mut Graph) -> Output {
-        let place = |(position, value): (usize, &Value)| {
-            let word =
-                self.values[..position].iter().filter(|earlier| earlier.argument == value.argument).count();
-            (graph.readings(value.argument), word)
-        };
-        let places = Vec::from_iter(self.values.iter().enumerate().map(place));
-        graph.output_numbers(&graph.vertices(), &self.kinds(graph), |v, column| {
-            Number(places[column].0.of(v)[places[column].1])
-        })
-    }
-
-    fn kinds(&self, graph: &Graph) -> Vec<Numbers> {
-        let kind = |value: &Value| match graph.readings(value.argument).0.first() {
-            _ if value.function.counts() => Numbers::Counts,
-            Some(shard) if shard.gives_integers => Numbers::Integers,
-            _ => Numbers::Floats,
-        };
-        self.values.iter().map(kind).collect()
-    }
-
-    /// Fills in some rows of the columns that go by a measure, from each row's totals.
-    pub async fn fill(
+    /// Keeps the words of each function of a measure, from the totals of some rows.
+    pub async fn finish(
         &self,
         graph: &mut Graph,
-        columns: &[Field<Number>],
         measure: usize,
         rows: &Vertices,
         totals: &Field<Totals>,
-    ) -> Result<()> {
-        let filled =
-            Vec::from_iter(self.values.iter().zip(columns).filter(|(value, _)| value.argument == measure));
+    ) -> Result<Vec<Field<u64>>> {
+        let argument @ Argument { text, functions } = &self.arguments[measure];
+        let numbers = graph.readings(measure).numbers();
+        let fields = Vec::from_iter((0..Function::words_of(functions)).map(|_| graph.field()));
         let overflows = graph.reduce(rows, |v| {
             let totals = totals.get(v);
-            filled.iter().for_each(|(value, column)| column.set(v, value.function.of(totals)));
+            let mut fields = fields.iter();
+            for function in functions {
+                let cell = function.of(totals, numbers);
+                cell[..function.words()].iter().zip(&mut fields).for_each(|(&word, field)| field.set(v, word));
+            }
             Or(u8::from(totals.has_overflowed()))
         });
-        let (text, is_extreme) = &self.arguments[measure];
         match overflows.await? {
-            Or(0) => Ok(()),
-            _ => {
-                Err(Error::Failed(phantom_filter::Quantity::overflow_in(text, *is_extreme).in_measure(text)))
-            }
+            Or(0) => Ok(fields),
+            _ => Err(Error::Failed(Quantity::overflow_in(text, argument.purpose()).in_measure(text))),
         }
     }
 
-    /// The functions of a measure, in the order of their columns.
-    pub fn functions_of(&self, measure: usize) -> impl Iterator<Item = Function> {
-        self.values.iter().filter(move |value| value.argument == measure).map(|value| value.function)
+    /// Makes an output of some rows, from what [`finish`](Self::finish) has kept of each measure.
+    pub async fn output(&self, graph: &mut Graph, rows: &Vertices, kept: &[Vec<Field<u64>>]) -> Result<Output> {
+        self.output_words(graph, rows, |v, measure, word| kept[measure][word].get(v)).await
     }
+
+    /// Makes an output of measures that have been aggregated over the stored rows.
+    pub async fn output_readings(&self, graph: &mut Graph) -> Result<Output> {
+        let readings = Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure)));
+        self.output_words(graph, &graph.vertices(), |v, measure, word| readings[measure].of(v)[word]).await
+    }
+
+    /// `word` is given a vertex, a measure and a position among the words of its functions.
+    async fn output_words(
+        &self,
+        graph: &mut Graph,
+        rows: &Vertices,
+        word: impl Fn(Vertex, usize, usize) -> u64 + Sync,
+    ) -> Result<Output> {
+        let types = Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure).numbers()));
+        let column = |members: Members, position: usize| {
+            let Value { name, calculation, calls } = &self.values[position];
+            let of_call = |&(measure, function): &(usize, Function)| {
+                let cells = cells_of(members, function, self.functions_of(measure), |v, at| word(v, measure, at));
+                (function.gives(types[measure]), cells)
+            };
+            let evaluated = calculation.evaluate(calls.iter().map(of_call).collect());
+            let (numbers, cells) = evaluated.map_err(|error| error.in_value(name))?;
+            column_of(name, numbers, &cells)
+        };
+        graph.output_columns(rows, self.values.len(), self.row_bytes(), column).await
+    }
+}
+
+/// The cells of a `function` at some members, whose `word`s are those of `all` the functions of its measure.
+pub fn cells_of(members: Members, function: Function, all: &[Function], word: impl Fn(Vertex, usize) -> u64) -> Vec<Cell> {
+    let first = Function::words_of(all.split(|&it| it == function).next().unwrap_or_default());
+    members.map(|v| [word(v, first), if function.words() == 2 { word(v, first + 1) } else { 0 }])
+}
+
+/// The output's column of some cells, unless one of them is an overflow.
+pub fn column_of(name: &str, numbers: Numbers, cells: &[Cell]) -> Result<PartColumn, String> {
+    PartColumn::of_cells(numbers, cells).ok_or_else(|| {
+        format!(
+            "`{name}` overflows at some vertex: an integer has 64 bits, and a decimal 38 digits; \
+             multiply what is added by 1e0 to compute with floats"
+        )
+    })
 }

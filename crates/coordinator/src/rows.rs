@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
+use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Column, Field, Kind, decimal};
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, Route, StoredResult};
@@ -58,13 +59,14 @@ pub fn id_of(value: &Value, is_text: bool) -> Result<Id> {
     })
 }
 
+/// The precision of each column that is a computed decimal, and all the encoded columns.
+type Picked = (Vec<Option<Precision>>, Vec<Bytes>);
+
 /// Asks the holders of one shard in turn, and returns the encoded columns. Each result has another shard, so that the
 /// work is spread.
-pub async fn ask(nodes: &Client, request: &PickRows) -> Result<Vec<Bytes>> {
+pub async fn ask(nodes: &Client, request: &PickRows) -> Result<Picked> {
     let output = request.result.output;
-    let ((), columns) =
-        ask_at(nodes, &request.routes, output.run.wrapping_add(output.number), request).await?;
-    Ok(columns)
+    ask_at(nodes, &request.routes, output.run.wrapping_add(output.number), request).await
 }
 
 /// Asks the holders of the shard that `turn` picks, and returns the answer with its bulk.
@@ -96,11 +98,11 @@ pub async fn ask_at<T>(
 }
 
 /// A node's answer, as a client is given it.
-pub fn describe(request: &PickRows, encoded: &[Bytes]) -> Result<Rows> {
+pub fn describe(request: &PickRows, (precisions, encoded): &Picked) -> Result<Rows> {
     let StoredResult { snapshot, columns, properties, .. } = &request.result;
-    // Only the names of these matter.
-    let own =
-        ["id"].into_iter().chain(columns.iter().map(String::as_str)).map(|name| Field::new(name, Kind::Int));
+    // The kinds of these do not matter.
+    let field = |(name, &precision)| Field { precision, ..Field::new(name, Kind::Int) };
+    let own = ["id"].into_iter().chain(columns.iter().map(String::as_str)).zip(precisions).map(field);
     let fields = Vec::from_iter(own.chain(properties.iter().map(|&field| snapshot.fields[field].clone())));
     let columns = describe_columns(&fields, encoded)?;
 
@@ -120,14 +122,20 @@ pub fn describe_columns(fields: &[Field], encoded: &[Bytes]) -> Result<Vec<RowsC
         Column::decode(bytes).map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))
     };
     let describe = |(field, column, digits): (&Field, _, Option<_>)| {
-        let column = decode(column)?;
+        let (column, digits) = match (decode(column)?, field.precision) {
+            (Column::Text(merged), Some(_)) => {
+                let [floats, digits] = decimal::split(&merged);
+                (floats, Some(digits))
+            }
+            (column, _) => (column, digits.map(decode).transpose()?),
+        };
         let mut described = RowsColumn {
             name: field.name.clone(),
             kind: column.kind().to_string(),
             values: column.to_json(),
             decimal: None,
         };
-        let Some(digits) = digits.map(decode).transpose()? else { return Ok(described) };
+        let Some(digits) = digits else { return Ok(described) };
         for (row, value) in described.values.iter_mut().enumerate() {
             if let Some(digits) = decimal::lost_digits(&digits, row) {
                 *value = digits.into();

@@ -11,11 +11,16 @@ impl Error {
         Self("its arithmetic overflows in some row; multiply an operand by 1e0 to compute with floats".into())
     }
 
-    /// The same in a measure. One that `is_extreme` also counts as an overflow whatever it would have to round.
-    pub fn overflow_of(is_extreme: bool) -> Self {
+    /// The same in a measure. One that `is_exact` also counts as an overflow whatever it would have to round.
+    pub fn overflow_of(is_exact: bool) -> Self {
         let reason = "in some row it overflows, or has more digits than its column would keep; \
                       multiply an operand by 1e0 to compute with floats";
-        if is_extreme { Self(reason.into()) } else { Self::overflow() }
+        if is_exact { Self(reason.into()) } else { Self::overflow() }
+    }
+
+    /// The message for the one of a job's `values` that has this name.
+    pub fn in_value(&self, name: &str) -> String {
+        format!("bad value `{name}`: {:.1000}", self.0.replace('\0', ""))
     }
 
     /// The message for an expression with this text that is no filter.

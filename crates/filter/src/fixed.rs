@@ -32,13 +32,33 @@ impl Fixed {
     pub fn of_float(float: f64) -> Option<Self> {
         let mut power = 1.0;
         for scale in 0..decimal::FLOAT_DIGITS as u32 {
-            let units = (float * power).round();
-            if units / power == float && units.abs() < SHORT as f64 {
-                return Some(Self { units: (units as i64).into(), scale });
+            if let Some(units) = Self::short_units(float, power) {
+                return Some(Self { units: units.into(), scale });
             }
             power *= 10.0;
         }
         Self::parse(&decimal::spelling(float))
+    }
+
+    /// The short whole number which over this `power` of ten has that nearest `float`, if there is one.
+    #[inline]
+    pub fn short_units(float: f64, power: f64) -> Option<i64> {
+        let units = (float * power + 0.5f64.copysign(float)) as i64;
+        (units.unsigned_abs() < SHORT as u64 && units as f64 / power == float).then_some(units)
+    }
+
+    /// So many `units` of the last of `scale` places. It drops the zeros at its end, which would take room in a product.
+    pub fn of_units(mut units: i128, mut scale: u32) -> Self {
+        while units.unsigned_abs() >= SHORT as u128 && scale > 0 && units % 10 == 0 {
+            units /= 10;
+            scale -= 1;
+        }
+        Self { units, scale }
+    }
+
+    /// How many units of the last of `scale` places it is, unless that would round it or overflow.
+    pub fn units_at(self, scale: u32) -> Option<i128> {
+        self.units.checked_mul(10i128.checked_pow(scale.checked_sub(self.scale)?)?)
     }
 
     /// Its nearest float, and its [digits](decimal::digits) if that does not tell them.

@@ -10,7 +10,7 @@
 //! table's fields and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`,
 //! `exact`, `members`), and all arithmetic is a `formula` for one more column (`functions`, on `computed` values, `times` and `choices`). `evaluate` finds its
 //! `outcomes` on Arrow arrays, and `text_dates`, `text_numbers` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
-//! expression whose value is wanted, perhaps from both ends of an edge.
+//! expression whose value is wanted, perhaps from both ends of an edge, and a [`Calculation`] is one over aggregates of those.
 //!
 //! ```
 //! # use phantom_format::columns::{Column, Field, Kind};
@@ -22,6 +22,8 @@
 //! ```
 
 mod bind;
+mod calls;
+mod cells;
 mod choices;
 mod comparison;
 mod computed;
@@ -55,6 +57,7 @@ use std::collections::BTreeSet;
 
 use phantom_format::columns::{Bitmap, Column, Field};
 
+pub use calls::{Calculation, Call};
 pub use error::Error;
 pub use names::names_in;
 pub use padding::trimmed_column;

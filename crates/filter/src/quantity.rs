@@ -4,16 +4,16 @@
 //! one end. A [`Recorder`] evaluates those at each vertex, and packs them into a record of a few words. Only records
 //! travel, and a [`Combiner`] evaluates the rest of the expression from the records of both ends.
 //!
-//! If all of the expression reads one end, the record is that one [`Number`]. Otherwise it has its [`terms`].
+//! If all of the expression reads one end, the record is the [words](Numbers::words) of that one value. Otherwise it has its [`terms`].
 
 use std::collections::BTreeSet;
 
-use arrow_buffer::BooleanBuffer;
-use phantom_format::columns::{Bitmap, Column, Field, Kind, decimal};
-use phantom_format::jobs::{End, Measure, Measured, Number, Purpose};
+use phantom_format::columns::{Bitmap, Column, Field, Kind};
+use phantom_format::jobs::{End, Measure, Measured, Number, Numbers, Purpose};
 
 use crate::Verdicts;
 use crate::bind::{Test, bind, or_untyped_as_null};
+use crate::cells;
 use crate::computed::{Computed, Type, union};
 use crate::error::Error;
 use crate::evaluate::Chunk;
@@ -100,11 +100,11 @@ impl Quantity {
         Ok(quantity)
     }
 
-    /// Why the measure with this `text` has given [`Number::OVERFLOWED`].
-    pub fn overflow_in(text: &str, is_extreme: bool) -> Error {
+    /// Why the measure with this `text` has given an overflow.
+    pub fn overflow_in(text: &str, purpose: Purpose) -> Error {
         const RESPELLED: &str = "the two ends of an edge spell one UUID or date in different ways, which as text are \
                                  not equal; write them alike";
-        let Error(overflow) = Error::overflow_of(is_extreme);
+        let Error(overflow) = Error::overflow_of(purpose.is_exact());
         let Ok(whole) = parse(text) else { return Error(overflow) };
         let equates_ends = |it: &Expression| {
             let reads = |end| it.columns().iter().any(|name| name.starts_with(end));
@@ -177,6 +177,7 @@ impl Quantity {
                 .map(|term| Formula::bind(&term.with_nulls(&untyped), &fields, bind))
                 .collect::<Result<_, _>>()
         };
+        let exact = cells::numbers_of(of_type, &self.whole.with_nulls(&untyped), &fields).filter(|_| self.purpose.is_exact());
         let mut recorder = Recorder {
             terms: [bind_all(End::Own)?, bind_all(End::Other)?],
             untyped: untyped
@@ -185,7 +186,7 @@ impl Quantity {
                 .collect(),
             prefixes: self.prefixes,
             purpose: self.purpose,
-            of_type,
+            numbers: exact.unwrap_or_default(),
             is_cut: self.rest.is_some(),
         };
         let Combiner(rest) = self.combiner(&recorder.blank(0), edge_fields)?;
@@ -219,20 +220,19 @@ impl Quantity {
                 .chain(edge_fields.iter().cloned()),
         );
         let (formula, untyped) = or_untyped_as_null(rest, &fields, |rest| self.bind_value(rest, &fields))?;
-        Ok(Combiner(Some(Rest { terms, texts, formula, untyped, purpose: self.purpose })))
+        Ok(Combiner(Some(Rest { terms, texts, formula, untyped, numbers: measured.numbers })))
     }
 
     fn bind_value(&self, expression: &Expression, fields: &[Field]) -> Result<Formula<Test>, Error> {
         let formula = Formula::bind(expression, fields, bind)?;
-        if matches!(self.purpose, Purpose::Number | Purpose::Extreme | Purpose::Weight)
-            && !formula.of_type.is_number()
-        {
-            return Err(Error(format!(
-                "it must be a number or a boolean, and is {}",
-                formula.of_type.kind()
-            )));
-        }
-        Ok(formula)
+        let wanted = match self.purpose {
+            Purpose::Extreme if formula.of_type.is_string() => "a number, a boolean or a time",
+            Purpose::Number | Purpose::Sum | Purpose::Spread | Purpose::Weight if !formula.of_type.is_number() => {
+                "a number or a boolean"
+            }
+            _ => return Ok(formula),
+        };
+        Err(Error(format!("it must be {wanted}, and is {}", formula.of_type.kind())))
     }
 
     /// Whether an expression reads each [`End`], and then whether it reads an edge column.
@@ -336,7 +336,7 @@ pub struct Recorder {
     prefixes: &'static [&'static str],
     purpose: Purpose,
     /// That of the whole expression.
-    of_type: Type,
+    numbers: Numbers,
     is_cut: bool,
 }
 
@@ -347,11 +347,11 @@ impl Recorder {
             _ if terms.is_empty() => 0,
             Purpose::Key => Measured::NO_KEY.len(),
             _ if self.is_cut => 1 + terms.iter().map(|term| terms::width(term.of_type)).sum::<usize>(),
-            _ => 1,
+            _ => self.numbers.words(),
         });
         Measured {
             types: self.terms.iter().flatten().map(|term| term.of_type as u8).collect(),
-            gives_integers: gives_integers(self.purpose, self.of_type),
+            numbers: self.numbers,
             widths,
             words: widths.map(|width| vec![0; width * vertices]),
         }
@@ -372,10 +372,11 @@ impl Recorder {
             for (position, term) in terms.iter().enumerate() {
                 let computed = term.compute(&chunk)?;
                 if self.purpose != Purpose::Key && !self.is_cut {
-                    indices
-                        .iter()
-                        .zip(numbers(computed, self.purpose))
-                        .for_each(|(&index, it)| words[index as usize] = it.0);
+                    let values = cells::words(computed, self.numbers);
+                    match width {
+                        1 => scatter::<1>(&values, indices, words),
+                        _ => scatter::<2>(&values, indices, words),
+                    }
                     continue;
                 }
                 let place = offset..offset + terms::width(term.of_type);
@@ -394,36 +395,10 @@ impl Recorder {
     }
 }
 
-fn gives_integers(purpose: Purpose, of_type: Type) -> bool {
-    purpose == Purpose::Extreme && of_type <= Type::Int
-}
-
-/// A value that is no number can only be counted, and stands as 0.
-fn numbers(computed: Computed, purpose: Purpose) -> Vec<Number> {
-    let (nulls, overflowed) = (computed.nulls().cloned(), computed.overflowed.clone());
-    let rows = computed.column.len();
-    let mut numbers = if gives_integers(purpose, computed.of_type) {
-        let Column::Int(integers) = computed.widened(Type::Int).column else {
-            unreachable!("it has been widened")
-        };
-        integers.values().iter().map(|&integer| Number::of_integer(integer)).collect()
-    } else if let (Purpose::Extreme, Some(digits)) = (purpose, &computed.digits) {
-        let number = |row| match decimal::lost_digits(digits, row) {
-            Some(_) => Number::OVERFLOWED,
-            None => Number::of(computed.float_values()[row]),
-        };
-        (0..rows).map(number).collect()
-    } else if computed.of_type.is_number() {
-        computed.widened(Type::Float).float_values().iter().map(|&float| Number::of(float)).collect()
-    } else {
-        vec![Number::of(0.0); rows]
-    };
-    for (rows, number) in
-        [(nulls.map(|nulls| !nulls.inner()), Number::NULL), (overflowed, Number::OVERFLOWED)]
-    {
-        rows.iter().flat_map(BooleanBuffer::set_indices).for_each(|row| numbers[row] = number);
-    }
-    numbers
+/// Copies records of `N` words to their `indices`.
+fn scatter<const N: usize>(records: &[u64], indices: &[u32], to: &mut [u64]) {
+    let (to, _) = to.as_chunks_mut::<N>();
+    indices.iter().zip(records.as_chunks().0).for_each(|(&index, &record)| to[index as usize] = record);
 }
 
 /// Evaluates a measure on edges, from the records of their ends.
@@ -435,25 +410,25 @@ struct Rest {
     /// The numbers of each two terms of text that are compared.
     texts: Vec<[usize; 2]>,
     formula: Formula<Test>,
-    purpose: Purpose,
+    numbers: Numbers,
     /// The edge columns that were bound as NULLs.
     untyped: Vec<String>,
 }
 
 impl Combiner {
-    /// The number of each of one or more `edges`, given the records of each [`End`], edge by edge. `column` gives each of the
+    /// The [words](Numbers::words) of each of one or more `edges`, given the records of each [`End`], edge by edge. `column` gives each of the
     /// [edge columns](Quantity::edge_columns_in), and only those can make it fail.
     pub fn numbers<'a>(
         &self,
         records: [&[u64]; 2],
         edges: usize,
         column: impl Fn(&str) -> &'a Column,
-    ) -> Result<Vec<Number>, Error> {
+    ) -> Result<Vec<u64>, Error> {
         match &self.0 {
             Some(rest) => {
-                rest.compute(records, edges, column).map(|computed| numbers(computed, rest.purpose))
+                rest.compute(records, edges, column).map(|computed| cells::words(computed, rest.numbers))
             }
-            None => Ok(records.concat().into_iter().map(Number).collect()),
+            None => Ok(records.concat()),
         }
     }
 

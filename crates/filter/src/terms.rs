@@ -2,14 +2,13 @@
 //!
 //! A decimal takes two, to stay exact. Text is [`packed`] in one, and the second has what it means, if it is a UUID or a date.
 
-use arrow_array::{BooleanArray, PrimitiveArray};
 use arrow_buffer::{BooleanBuffer, NullBuffer};
-use phantom_format::columns::{Column, Kind, Value};
+use phantom_format::columns::Value;
 use phantom_format::jobs::End;
 
 use crate::computed::{Computed, Type, if_any};
 use crate::fixed::Fixed;
-use crate::{text_dates, uuids};
+use crate::{cells, text_dates, uuids};
 
 /// A term has two bits in its record's word of flags.
 const NULL: u64 = 1;
@@ -104,15 +103,7 @@ impl Term {
             return Computed { overflowed: records_with(OVERFLOWED), ..decimals };
         }
         let words = records().map(|record| record[self.offset]);
-        let column = match self.packed_type().kind() {
-            Kind::Bool => Column::Bool(BooleanArray::new(words.map(|word| word != 0).collect(), nulls)),
-            Kind::Float => Column::Float(PrimitiveArray::new(words.map(f64::from_bits).collect(), nulls)),
-            Kind::Date => Column::Date(PrimitiveArray::new(words.map(|word| word as i32).collect(), nulls)),
-            Kind::Timestamp => {
-                Column::Timestamp(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls))
-            }
-            _ => Column::Int(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls)),
-        };
+        let column = cells::column_of_words(self.packed_type().kind(), words, nulls);
         Computed { overflowed: records_with(OVERFLOWED), ..Computed::new(self.packed_type(), column) }
     }
 }

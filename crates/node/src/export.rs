@@ -132,8 +132,9 @@ impl Rows<'_> {
         for exported in &self.table.results {
             let result = self.result(exported.output).await?;
             let kind = |it: &ResultColumn| if it.holds_keys { self.ids.kind() } else { it.column.kind() };
-            let kinds = result.columns.iter().map(kind).chain([Kind::Bool]);
-            fields.extend(exported.names.iter().zip(kinds).map(|(name, kind)| Field::new(name, kind)));
+            let types = result.columns.iter().map(|it| (kind(it), it.precision)).chain([(Kind::Bool, None)]);
+            let field = |(name, (kind, precision))| Field { precision, ..Field::new(name, kind) };
+            fields.extend(exported.names.iter().zip(types).map(field));
         }
         fields.extend(decimal::merged_fields(&self.property_fields()));
         Ok(fields)
@@ -255,7 +256,7 @@ impl Rows<'_> {
         &mut self,
         group: &mut RowGroup<'_, Pending>,
         result: &ShardResult,
-        &ResultColumn { ref column, holds_keys }: &ResultColumn,
+        stored: &ResultColumn,
         mut indices: &[u32],
     ) -> Result<(), Fault> {
         let allowance = Allowance::of_exported_ids(indices.len());
@@ -263,7 +264,7 @@ impl Rows<'_> {
         loop {
             let (next, rest) = indices.split_at(at_once.min(indices.len()));
             let rows = next.iter().map(|&index| result.row_of(index)).collect();
-            let taken = ResultColumn { column: column.take_rows(&rows), holds_keys };
+            let taken = ResultColumn { column: stored.column.take_rows(&rows), ..*stored };
             let allowance = if next.len() > 1 { allowance } else { Allowance::UNLIMITED };
             match directory::show(&self.shard, &self.order.directory, taken, allowance).await {
                 Err(Fault::Input(_)) if next.len() > 1 => at_once = next.len() / 2,

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_filter::Error;
-use phantom_format::columns::{Column, Field};
+use phantom_format::columns::{Column, Field, Kind, decimal};
 use phantom_format::jobs::UsedResult;
 use phantom_protocol::{Fault, Snapshot};
 
@@ -54,7 +54,17 @@ impl Scan<'_> {
         let order = chunks.concat();
         let mut used = UsedColumns::open(shard, elsewhere, used, names, &order).await?;
         let mut fields = shard.snapshot.filterable();
-        fields.extend(used.fields());
+        // An expression reads a decimal as its floats and its digits.
+        let mut decimals = Vec::new();
+        for field in used.fields() {
+            if field.precision.is_none() {
+                fields.push(field);
+                continue;
+            }
+            let digits = decimal::digits_name(&field.name);
+            decimals.push([field.name.clone(), digits.clone()]);
+            fields.extend([Field { kind: Kind::Float, ..field }, Field::new(digits, Kind::Text)]);
+        }
         let mut state = match begin(&fields) {
             Ok(state) => state,
             Err(error) => return Ok(Err(Failure::Expression(error))),
@@ -72,6 +82,11 @@ impl Scan<'_> {
                     return Ok(Err(Failure::Columns(reason)));
                 }
                 let mut columns = BTreeMap::from_iter(columns);
+                for names in &decimals {
+                    let Column::Text(merged) = &*columns[names[0].as_str()] else { unreachable!("it is text") };
+                    let both = decimal::split(merged).map(Arc::new);
+                    columns.extend(names.iter().map(String::as_str).zip(both));
+                }
                 let cut = of_chunk.iter().map(|column| column.slice(done, count).into());
                 columns.extend(properties.iter().copied().zip(cut));
                 if let Err(error) =

@@ -12,6 +12,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Column, Field, Kind, Value};
 use phantom_format::jobs::UsedResult;
 use phantom_protocol::memory::FILTER_WINDOW;
@@ -81,6 +82,8 @@ struct Numbers<'a> {
 #[derive(Clone, Copy, PartialEq)]
 enum Meaning {
     Themselves,
+    /// The text of decimals.
+    Decimals(Precision),
     /// Indices in this shard, which stand for ids.
     Indices,
     /// Keys, which stand for string ids.
@@ -120,16 +123,19 @@ impl<'a> UsedColumns<'a> {
             next: 0,
         };
         columns.read_stretch().await?;
-        if columns.numbers.iter().any(|numbers| numbers.meaning != Meaning::Themselves) {
+        if columns.numbers.iter().any(|numbers| matches!(numbers.meaning, Meaning::Indices | Meaning::Keys)) {
             columns.ids = shard.ids().await?;
         }
         Ok(columns)
     }
 
-    /// Those of the results. Only a stored part says what kinds they have.
+    /// Those of the results. Only a stored part says what kinds they have. A decimal is text with a precision.
     pub fn fields(&self) -> impl Iterator<Item = Field> {
         let of_results = self.numbers.iter().filter(|numbers| numbers.name != "id");
-        of_results.map(|numbers| Field::new(numbers.name, self.source(numbers).kind()))
+        of_results.map(|numbers| Field {
+            precision: if let Meaning::Decimals(precision) = numbers.meaning { Some(precision) } else { None },
+            ..Field::new(numbers.name, self.source(numbers).kind())
+        })
     }
 
     /// The next rows, from one to `most` of them, and how many they are.
@@ -193,7 +199,7 @@ impl<'a> UsedColumns<'a> {
                 };
                 let Some(stored) = result.columns.get(at) else { continue };
                 let names_strings = stored.holds_keys && self.shard.snapshot.text_ids;
-                let meaning = if names_strings { Meaning::Keys } else { Meaning::Themselves };
+                let meaning = if names_strings { Meaning::Keys } else { stored.precision.map_or(Meaning::Themselves, Meaning::Decimals) };
                 add(name, meaning, &|| stored.column.take(indices.iter().map(|&index| result.row_of(index))));
             }
         }
@@ -268,7 +274,7 @@ impl<'a> UsedColumns<'a> {
     /// The column that has the values which these numbers stand for.
     fn source<'s>(&'s self, numbers: &'s Numbers) -> &'s Column {
         match numbers.meaning {
-            Meaning::Themselves => &numbers.column,
+            Meaning::Themselves | Meaning::Decimals(_) => &numbers.column,
             Meaning::Indices => &self.ids,
             Meaning::Keys => self.names.ids(),
         }
@@ -277,7 +283,7 @@ impl<'a> UsedColumns<'a> {
     /// The row of the [`source`](Self::source) for the vertex at a position.
     fn row(&self, numbers: &Numbers, position: usize) -> Option<u32> {
         let row = position - self.stretch.start;
-        if numbers.meaning == Meaning::Themselves {
+        if matches!(numbers.meaning, Meaning::Themselves | Meaning::Decimals(_)) {
             return Some(row as u32);
         }
         let Value::Int(number) = numbers.column.get(row) else { return None };

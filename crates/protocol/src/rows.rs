@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use phantom_format::columns::decimal::Precision;
 use phantom_format::jobs::Id;
 use phantom_storage::Object;
 use phantom_transport::Request;
@@ -23,7 +24,8 @@ pub struct PickRows {
 
 impl Request for PickRows {
     const NAME: &str = "node.pick_rows";
-    type Response = Result<(), Fault>;
+    /// For each column, its precision if it is a decimal that the job computed.
+    type Response = Result<Vec<Option<Precision>>, Fault>;
 }
 
 /// A job's result, and the properties that are wanted beside it.

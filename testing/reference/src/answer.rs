@@ -6,15 +6,16 @@ use phantom_format::columns::{Kind, Value as StoredValue};
 use phantom_format::jobs::Id;
 use serde::{Deserialize, Serialize};
 
+use crate::filter::decimal;
 use crate::graph::{Graph, Vertex};
 use crate::partition;
-use crate::value::{MICROSECONDS_PER_DAY, compare_floats};
+use crate::value::{MICROSECONDS_PER_DAY, Value, compare_floats};
 
 /// The promised accuracy of ranks and scores.
 pub(crate) const RELATIVE_ERROR: f64 = 1e-6;
 
 /// What a row of a result holds in one of the columns beside its id.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Cell {
     /// NULL.
     Null,
@@ -26,6 +27,10 @@ pub enum Cell {
     Real(f64),
     /// A date or a timestamp, in microseconds since 1970.
     Time(i64),
+    /// True or false.
+    Bool(bool),
+    /// A decimal, with no zero at the end of its fraction.
+    Decimal(String),
 }
 
 impl Cell {
@@ -33,8 +38,23 @@ impl Cell {
         match kind {
             Kind::Date => Self::Time(time.saturating_mul(MICROSECONDS_PER_DAY)),
             Kind::Timestamp => Self::Time(time),
+            Kind::Bool => Self::Bool(time != 0),
             _ => Self::Count(time as u64),
         }
+    }
+
+    /// That of a value which a job may compute.
+    pub(crate) fn of_value(value: &Value) -> Result<Self> {
+        Ok(match *value {
+            Value::Null => Self::Null,
+            Value::Bool(truth) => Self::Bool(truth),
+            Value::Int(integer) => Self::Count(integer as u64),
+            Value::Float(real) => Self::Real(real),
+            Value::Date(day) => Self::of_time(Kind::Date, day),
+            Value::Time(time) | Value::Instant(time, _) => Self::Time(time),
+            Value::Decimal(..) | Value::Exact(..) => Self::Decimal(decimal(value)?.normalized().to_plain_string()),
+            _ => bail!("{value:?} is in no result"),
+        })
     }
 
     /// A value of a stored result on a graph with integer ids, from a column that may name vertices.
@@ -44,7 +64,7 @@ impl Cell {
             StoredValue::Int(id) if is_label => Self::Label(Id::Int(id)),
             StoredValue::Int(number) => Self::of_time(kind, number),
             StoredValue::Float(real) => Self::Real(real),
-            StoredValue::String(_) => unreachable!("results store no strings"),
+            StoredValue::String(digits) => Self::Decimal(String::from_utf8_lossy(digits).into()),
         }
     }
 }
@@ -72,8 +92,22 @@ pub(crate) enum Values {
     },
     /// Integers, days or microseconds, as the kind says.
     Times(Kind, Vec<Option<i64>>),
-    /// Nothing but NULLs, of any type.
-    Nulls,
+    /// Aggregates, whose type is that of their values.
+    Totals(Vec<Total>),
+}
+
+/// What a result must hold for an aggregate.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Total {
+    Exactly(Cell),
+    /// A float, and the error that it may have.
+    Near(f64, f64),
+    /// Anything, since it turns on how a float was rounded.
+    Open,
+}
+
+fn is_near(found: f64, (value, error): (f64, f64)) -> bool {
+    compare_floats(found, value).is_eq() || value.is_finite() && (found - value).abs() <= error
 }
 
 /// The right answer to one job.
@@ -155,7 +189,11 @@ impl Answer<'_> {
     fn cell(&self, values: &Values, vertex: Vertex) -> Cell {
         let label = |label: Vertex| Cell::Label(self.graph.ids()[label].clone());
         match values {
-            Values::Nulls => Cell::Null,
+            Values::Totals(totals) => match &totals[vertex] {
+                Total::Exactly(cell) => cell.clone(),
+                Total::Near(value, _) => Cell::Real(*value),
+                Total::Open => Cell::Null,
+            },
             Values::Counts(counts) => Cell::Count(counts[vertex].into()),
             Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
             Values::Labels(labels) | Values::Communities { labels, .. } => label(labels[vertex]),
@@ -172,9 +210,14 @@ impl Answer<'_> {
             (Values::Reals { values, floor }, Cell::Real(found)) => {
                 (found - values[vertex]).abs() <= RELATIVE_ERROR * values[vertex].max(*floor)
             }
-            (Values::Bounded(values), Cell::Real(found)) => values[vertex].is_some_and(|(value, error)| {
-                compare_floats(*found, value).is_eq() || value.is_finite() && (found - value).abs() <= error
-            }),
+            (Values::Bounded(values), Cell::Real(found)) => values[vertex].is_some_and(|it| is_near(*found, it)),
+            (Values::Totals(totals), _) => match (&totals[vertex], found) {
+                (Total::Open, _) => true,
+                (&Total::Near(value, error), Cell::Real(found)) => is_near(*found, (value, error)),
+                // A choice between booleans and integers gives integers, whichever it takes.
+                (Total::Exactly(Cell::Bool(truth)), Cell::Count(found)) => *found == u64::from(*truth),
+                _ => *found == self.cell(values, vertex),
+            },
             (Values::Communities { .. }, Cell::Label(id)) => self.find_label(id).is_some(),
             _ => *found == self.cell(values, vertex),
         };

@@ -14,6 +14,7 @@ use phantom_format::columns::Kind;
 use phantom_format::jobs::Id;
 
 use crate::answer::Values;
+use crate::uses::value;
 use crate::{Answer, Cell};
 
 impl Answer<'_> {
@@ -70,13 +71,7 @@ fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
             })?;
             times.into_iter().map(|time| time.map_or(Cell::Null, |time| Cell::of_time(kind, time))).collect()
         }
-        Values::Nulls => {
-            ensure!(
-                column.null_count() == column.len(),
-                "a column that should be NULL throughout has values"
-            );
-            vec![Cell::Null; column.len()]
-        }
+        Values::Totals(_) => (0..column.len()).map(|row| Cell::of_value(&value(column, row)?)).try_collect()?,
         Values::Reals { .. } | Values::Bounded(_) => {
             let reals = column.as_primitive_opt::<Float64Type>().context("values are not doubles")?;
             reals.iter().map(|real| real.map_or(Cell::Null, Cell::Real)).collect()

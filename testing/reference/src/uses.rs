@@ -11,10 +11,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
+use arrow_array::types::{Date32Type, Decimal128Type, Decimal256Type, Float64Type, Int64Type, TimestampMicrosecondType};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job, Target};
 
+use crate::filter::exact;
 use crate::results::{files_in, ids};
 use crate::{Answer, Cell, Graph, Value};
 
@@ -52,6 +53,8 @@ impl Used {
                     Cell::Label(id) => Value::from(&id),
                     Cell::Real(real) => Value::Float(real),
                     Cell::Time(time) => Value::Time(time),
+                    Cell::Bool(truth) => Value::Bool(truth),
+                    Cell::Decimal(text) => Value::Exact(text.parse().expect("it is a number"), Some(text.into())),
                 };
             }
         }
@@ -85,7 +88,7 @@ impl Used {
     }
 }
 
-fn value(column: &dyn Array, row: usize) -> Result<Value> {
+pub(crate) fn value(column: &dyn Array, row: usize) -> Result<Value> {
     Ok(if column.is_null(row) {
         Value::Null
     } else if let Some(integers) = column.as_primitive_opt::<Int64Type>() {
@@ -96,6 +99,12 @@ fn value(column: &dyn Array, row: usize) -> Result<Value> {
         Value::Time(times.value(row))
     } else if let Some(days) = column.as_primitive_opt::<Date32Type>() {
         Value::Date(days.value(row).into())
+    } else if let Some(truths) = column.as_boolean_opt() {
+        Value::Bool(truths.value(row))
+    } else if let Some(decimals) = column.as_primitive_opt::<Decimal128Type>() {
+        exact(&decimals.value_as_string(row).parse()?)?
+    } else if let Some(decimals) = column.as_primitive_opt::<Decimal256Type>() {
+        exact(&decimals.value_as_string(row).parse()?)?
     } else if let Some(texts) = column.as_string_opt::<i32>() {
         texts.value(row).into()
     } else {

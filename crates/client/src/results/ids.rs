@@ -29,7 +29,7 @@ impl<'a, F: Fetch> IdLookup<'a, F> {
     /// A job's own columns, as its user sees them.
     pub async fn show(&mut self, values: Vec<ResultColumn>) -> Result<Vec<Column>> {
         let mut shown = Vec::new();
-        for ResultColumn { column, holds_keys } in values {
+        for ResultColumn { column, holds_keys, .. } in values {
             shown.push(if holds_keys { self.ids(column).await? } else { column });
         }
         Ok(shown)

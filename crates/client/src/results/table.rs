@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use phantom_api::{ErrorKind, Manifest, Result};
+use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Column, Field, decimal};
 
 use super::file::{Destination, ResultFile};
@@ -23,7 +24,8 @@ impl Table {
         ResultFile::create(destination, &self.fields)?.append(self.columns).await?.commit().await
     }
 
-    pub(super) fn new(manifest: &Manifest, with: &[String], columns: Vec<Column>) -> Result<Self> {
+    /// `precisions` has one for each of the job's own columns.
+    pub(super) fn new(manifest: &Manifest, precisions: &[Option<Precision>], with: &[String], columns: Vec<Column>) -> Result<Self> {
         let names = ["id"].into_iter().chain(manifest.columns.iter().chain(with).map(String::as_str));
         if names.clone().count() + manifest.decimals.len() != columns.len() {
             return Err(damaged("its columns are not those of its manifest"));
@@ -41,7 +43,8 @@ impl Table {
             precision: manifest.decimals.get(&name).copied().flatten(),
             ..Field::new(name, column.kind())
         };
-        let fields = Vec::from_iter(names.flat_map(with_digits).flatten().zip(&columns).map(field));
+        let mut fields = Vec::from_iter(names.flat_map(with_digits).flatten().zip(&columns).map(field));
+        fields[1..].iter_mut().zip(precisions).for_each(|(field, &precision)| field.precision = precision);
         let columns =
             decimal::merge(&fields, columns).map_err(|reason| ErrorKind::Invalid.because(reason))?;
         Ok(Self { fields: decimal::merged_fields(&fields), columns })

@@ -27,11 +27,12 @@ struct Candidate {
 }
 
 /// A job's value, in a form that outlives its shard's column and that can be ordered.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(PartialEq, Eq, PartialOrd, Ord)]
 enum Number {
     Null,
     Int(i64),
     FloatBits(u64),
+    Decimal(Box<[u8]>),
 }
 
 impl Number {
@@ -40,12 +41,13 @@ impl Number {
             Value::Int(value) => Self::Int(value),
             Value::Float(value) => Self::FloatBits(value.to_bits()),
             Value::Null => Self::Null,
-            Value::String(_) => unreachable!("jobs compute numbers, times and keys"),
+            Value::String(plain) => Self::Decimal(plain.into()),
         }
     }
 
-    fn value(self) -> Value<'static> {
-        match self {
+    fn value(&self) -> Value<'_> {
+        match *self {
+            Self::Decimal(ref plain) => Value::String(plain),
             Self::Null => Value::Null,
             Self::Int(value) => Value::Int(value),
             Self::FloatBits(bits) => Value::Float(f64::from_bits(bits)),
@@ -66,7 +68,7 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
     let mut best: BinaryHeap<Candidate> = BinaryHeap::new();
     let mut schema = None;
     while let Some((shard, rows)) = shards.try_next().await? {
-        let found: Vec<_> = rows.values.iter().map(|value| (value.column.kind(), value.holds_keys)).collect();
+        let found: Vec<_> = rows.values.iter().map(|value| (value.column.kind(), value.holds_keys, value.precision)).collect();
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
         }
@@ -85,16 +87,17 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
     }
 
     let best = best.into_sorted_vec();
-    let values = schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys))| {
+    let values = schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys, precision))| {
         let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
-        ResultColumn { column, holds_keys }
+        ResultColumn { column, holds_keys, precision }
     });
-    let values = values.collect();
+    let values = Vec::from_iter(values);
+    let precisions = Vec::from_iter(values.iter().map(|it| it.precision));
     let mut lookup = IdLookup::new(manifest, fetch);
     let mut columns = vec![lookup.ids(Column::ints(best.iter().map(|row| row.key).collect())).await?];
     columns.extend(lookup.show(values).await?);
     columns.extend(properties(manifest, fetch, &best).await?);
-    Table::new(manifest, with, columns)
+    Table::new(manifest, &precisions, with, columns)
 }
 
 /// Fetches the properties of the `best` rows shard by shard, and puts them back in those rows' order.

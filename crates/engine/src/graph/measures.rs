@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use phantom_format::jobs::{End, Measured};
+use phantom_format::jobs::{End, Measured, Numbers};
 use phantom_layout::Address;
 
 use super::handle::Graph;
@@ -21,6 +21,11 @@ use crate::vertex::Vertex;
 pub struct Readings(pub Arc<[Arc<Measured>]>);
 
 impl Readings {
+    /// The type of the measure's values. A node that has no shard has no value, and any type will do there.
+    pub fn numbers(&self) -> Numbers {
+        self.0.first().map(|shard| shard.numbers).unwrap_or_default()
+    }
+
     /// A vertex's record, in a measure of vertices.
     #[inline]
     pub fn of(&self, v: Vertex) -> &[u64] {

@@ -23,5 +23,5 @@ pub use self::handle::Graph;
 pub use self::listing::{Sample, SourceList};
 pub use self::loops::Loop;
 pub use self::measures::{Over, Readings};
-pub use self::output::Output;
+pub use self::output::{Members, Output};
 pub use self::row::{Key, OutputCell, OutputRow, OutputValue};

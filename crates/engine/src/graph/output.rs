@@ -1,18 +1,20 @@
 //! Turning a program's state into a job's stored output.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::columns::{Bitmap, Kind};
 use phantom_format::graph::{Part, PartColumn, Values};
-use phantom_format::jobs::{Number, Numbers};
 
 use super::handle::Graph;
 use super::row::OutputRow;
 use crate::bits::Bits;
 use crate::checkpoint::Persist;
+use crate::error::{Error, Result};
 use crate::footprint::Needs;
+use crate::merge::{Merge, Min, Or};
 use crate::pass::Answer;
 use crate::shard::{Shard, take};
 use crate::state::{Levels, Vertices};
@@ -59,6 +61,21 @@ impl Persist for Parts {
     }
 }
 
+/// The members of a set in one shard, which are the rows of its part of an output.
+#[derive(Clone, Copy)]
+pub struct Members<'a> {
+    shard: Shard<'a>,
+    set: &'a Bits,
+    len: usize,
+}
+
+impl Members<'_> {
+    /// A value for each, in the order of their rows.
+    pub fn map<R>(self, map: impl FnMut(Vertex) -> R) -> Vec<R> {
+        self.shard.map_members(self.set, self.len, map)
+    }
+}
+
 impl Graph {
     /// Makes an output with a row for each member of a set.
     pub fn output<R: OutputRow>(&mut self, set: &Vertices, row: impl Fn(Vertex) -> R + Sync) -> Output {
@@ -76,34 +93,45 @@ impl Graph {
         })
     }
 
-    /// Makes an output whose columns a job has chosen, with a row for each member of a set. Floats keep all their bits.
+    /// Makes an output with a row for each member of a set, a column of a shard at a time. It is a barrier.
     ///
-    /// `columns` says what each one holds. `number` is also given a column's position.
-    pub fn output_numbers(
+    /// `column` is also given the column's position. If it fails anywhere, the job does. The columns and whatever they are made of
+    /// take `row_bytes` for each row.
+    pub async fn output_columns(
         &mut self,
         set: &Vertices,
-        columns: &[Numbers],
-        number: impl Fn(Vertex, usize) -> Number + Sync,
-    ) -> Output {
-        self.meter.note(Needs { row_bytes: size_of::<f64>() * (columns.len() + 1), ..Needs::default() });
-        self.output_parts(set, columns.len(), |shard, len| {
-            let column = |(column, kind): (usize, &Numbers)| {
-                let numbers = shard.map_members(&set.bits, len, |v| number(v, column));
-                let floats = numbers.iter().filter_map(|number| number.get());
-                if *kind == Numbers::Counts {
-                    return Values::Integers(floats.map(|count| count as i64).collect()).into();
-                }
-                let present = Some(Bitmap::matching(&numbers, |number| number.get().is_some()));
-                let values = match kind {
-                    Numbers::Integers => {
-                        Values::Integers(numbers.iter().filter_map(|it| it.integer()).collect())
-                    }
-                    _ => Values::Doubles(floats.collect()),
-                };
-                PartColumn { present, values }
-            };
-            columns.iter().enumerate().map(column).collect()
-        })
+        columns: usize,
+        row_bytes: usize,
+        column: impl Fn(Members, usize) -> Result<PartColumn, String> + Sync,
+    ) -> Result<Output> {
+        self.meter.note(Needs { row_bytes, ..Needs::default() });
+        let failures = Mutex::new(BTreeMap::new());
+        let output = self.output_parts(set, columns, |shard, len| {
+            let members = Members { shard, set: &set.bits, len };
+            let made = |at| column(members, at).map_err(|reason| failures.lock().insert(at, reason)).ok();
+            (0..columns).filter_map(made).collect()
+        });
+        let failure = failures.into_inner().into_values().next();
+        match self.share_failure(failure).await? {
+            None => Ok(output),
+            Some(reason) => Err(Error::Failed(reason)),
+        }
+    }
+
+    /// The reason of the first node that has one, so that all of them fail alike.
+    async fn share_failure(&mut self, failure: Option<String>) -> Result<Option<String>> {
+        let rank = self.engine.context.layout.numbering.rank() as u64;
+        let length = failure.as_ref().map(|reason| reason.len() as u64);
+        let Min(first) = self.merge_nodes(length.map_or(Min::NOTHING, |length| Min(rank << 32 | length))).await?;
+        if Min(first) == Min::<u64>::NOTHING {
+            return Ok(None);
+        }
+        let bytes = match failure.filter(|_| first >> 32 == rank) {
+            Some(reason) => reason.bytes().map(Or).collect(),
+            None => vec![Or(0); first as u32 as usize],
+        };
+        let bytes = Vec::from_iter(self.engine.reduce(&bytes).await?.into_iter().map(|Or(byte)| byte));
+        Ok(Some(String::from_utf8_lossy(&bytes).into()))
     }
 
     /// Makes an output whose first column is a time of the job's [kind](Self::time_kind), or NULL. `rest` gives the others.

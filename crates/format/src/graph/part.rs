@@ -129,17 +129,14 @@ impl PartColumn {
     pub fn of_cells(numbers: Numbers, cells: &[Cell]) -> Option<Self> {
         let units = || cells.iter().filter_map(|&cell| Units(cell).get());
         let values = match numbers {
-            Numbers::Floats => Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect()),
+            Numbers::Floats | Numbers::Singles => Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect()),
             Numbers::Booleans => Values::Booleans(units().map(|it| it != 0).collect()),
             Numbers::Integers => Values::Integers(units().map(|it| it as i64).collect()),
             Numbers::Decimals(precision) => Values::Decimals(precision, units().collect()),
             Numbers::Dates => Values::Dates(units().map(|it| it as i32).collect()),
             Numbers::Timestamps => Values::Timestamps(units().map(|it| it as i64).collect()),
         };
-        let [null, overflow] = match numbers {
-            Numbers::Floats => [Number::NULL, Number::OVERFLOWED].map(|it| [it.0, 0]),
-            _ => [Units::NULL.0, Units::OVERFLOWED.0],
-        };
+        let [null, overflow] = numbers.null_and_overflow();
         (!cells.contains(&overflow)).then(|| Self { present: Some(Bitmap::matching(cells, |cell| cell != null)), values })
     }
 

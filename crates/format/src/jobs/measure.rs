@@ -117,7 +117,7 @@ impl Measure {
     /// The most words that its records take for one vertex. It is found without parsing the expression.
     pub fn most_words(&self) -> usize {
         if let Some(rows) = &self.rows {
-            return rows.functions.iter().map(|function| function.words()).sum();
+            return Function::words_of(&rows.functions);
         }
         let terms = ["self", "other"].map(|end| self.text.matches(end).take(Self::MOST_TERMS).count());
         match (self.purpose, terms) {

@@ -63,6 +63,8 @@ pub enum Numbers {
     /// Doubles.
     #[default]
     Floats,
+    /// Floats of 32 bits, which are held widened.
+    Singles,
     /// Zeros and ones.
     Booleans,
     /// Integers of 64 bits.
@@ -79,16 +81,36 @@ pub enum Numbers {
 pub type Cell = [u64; 2];
 
 impl Numbers {
+    /// Whether they are [`Number`]s.
+    #[inline]
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Floats | Self::Singles)
+    }
+
     /// How many words a value takes.
     #[inline]
     pub fn words(self) -> usize {
-        if self == Self::Floats { 1 } else { 2 }
+        if self.is_float() { 1 } else { 2 }
+    }
+
+    /// That of decimals.
+    pub fn precision(self) -> Option<Precision> {
+        if let Self::Decimals(precision) = self { Some(precision) } else { None }
+    }
+
+    /// The cells of a NULL and of an overflow.
+    #[inline]
+    pub fn null_and_overflow(self) -> [Cell; 2] {
+        match self.is_float() {
+            true => [[Number::NULL.0, 0], [Number::OVERFLOWED.0, 0]],
+            false => [Units::NULL.0, Units::OVERFLOWED.0],
+        }
     }
 
     /// Whether any of the values in some `words` is an overflow.
     pub fn has_overflow(self, words: &[u64]) -> bool {
         match self {
-            Self::Floats => words.contains(&Number::OVERFLOWED.0),
+            Self::Floats | Self::Singles => words.contains(&Number::OVERFLOWED.0),
             _ => words.as_chunks().0.contains(&Units::OVERFLOWED.0),
         }
     }
@@ -96,7 +118,7 @@ impl Numbers {
     /// The position of the first of the values in some `words` that is NULL, negative or not finite.
     pub fn first_bad_weight(self, words: &[u64]) -> Option<usize> {
         match self {
-            Self::Floats => words.iter().position(|&it| !(0.0..f64::INFINITY).contains(&f64::from_bits(it))),
+            Self::Floats | Self::Singles => words.iter().position(|&it| !(0.0..f64::INFINITY).contains(&f64::from_bits(it))),
             _ => words.as_chunks().0.iter().position(|&it| Units(it).get().is_none_or(|units| units < 0)),
         }
     }
@@ -109,12 +131,13 @@ impl Numbers {
             Self::Decimals([digits, scale]) => [3, digits, scale],
             Self::Dates => [4, 0, 0],
             Self::Timestamps => [5, 0, 0],
+            Self::Singles => [6, 0, 0],
         }
     }
 
     pub(super) fn from_bytes([code, digits, scale]: [u8; 3]) -> Option<Self> {
         let decimals = Self::Decimals([digits, scale]);
-        let all = [Self::Floats, Self::Booleans, Self::Integers, decimals, Self::Dates, Self::Timestamps];
+        let all = [Self::Floats, Self::Booleans, Self::Integers, decimals, Self::Dates, Self::Timestamps, Self::Singles];
         all.get(usize::from(code)).copied()
     }
 }

@@ -31,12 +31,12 @@ impl Fold {
 
     /// That of a measure.
     pub fn of(purpose: Purpose, numbers: Numbers) -> Self {
-        match (purpose, numbers) {
+        match (purpose, numbers.is_float()) {
             (Purpose::Spread, _) => Self::Spread,
-            (Purpose::Extreme, Numbers::Floats) => Self::Extremes,
-            (Purpose::Extreme, _) => Self::ExactExtremes,
-            (_, Numbers::Floats) => Self::Sum,
-            _ => Self::ExactSum,
+            (Purpose::Extreme, true) => Self::Extremes,
+            (Purpose::Extreme, false) => Self::ExactExtremes,
+            (_, true) => Self::Sum,
+            (_, false) => Self::ExactSum,
         }
     }
 
@@ -212,7 +212,7 @@ impl Totals {
 
     /// The sum of numbers of any type, as a float.
     fn rounded_sum(self, numbers: Numbers) -> f64 {
-        if numbers == Numbers::Floats {
+        if numbers.is_float() {
             return self.float_sum();
         }
         let sum = self.exact_sum();
@@ -260,12 +260,17 @@ impl Function {
         self.purpose().term_words()
     }
 
+    /// The [words](Self::words) of all of some functions.
+    pub fn words_of(functions: &[Self]) -> usize {
+        functions.iter().map(|function| function.words()).sum()
+    }
+
     /// The type of its value, given that of its argument.
     pub fn gives(self, numbers: Numbers) -> Numbers {
         match (self, numbers) {
             (Self::CountRows | Self::Count, _) | (Self::Sum | Self::Total, Numbers::Booleans) => Numbers::Integers,
             (Self::Sum | Self::Total, Numbers::Decimals([_, scale])) => Numbers::Decimals([USUAL_DIGITS as u8, scale]),
-            (Self::Average | Self::Deviation, _) => Numbers::Floats,
+            (Self::Average | Self::Deviation, _) | (Self::Sum | Self::Total, Numbers::Singles) => Numbers::Floats,
             _ => numbers,
         }
     }
@@ -275,14 +280,14 @@ impl Function {
     pub fn of(self, totals: Totals, numbers: Numbers) -> Cell {
         let float = |float: f64| [Number::of(float).0, 0];
         let count = totals.count();
-        let is_float = self.gives(numbers) == Numbers::Floats;
+        let is_float = self.gives(numbers).is_float();
         let fewest = match self {
             Self::CountRows | Self::Count | Self::Total => 0,
             Self::Deviation => 2,
             _ => 1,
         };
         if count < fewest {
-            return if is_float { [Number::NULL.0, 0] } else { Units::NULL.0 };
+            return self.gives(numbers).null_and_overflow()[0];
         }
         let units_of = |rank: u128| Units::of(rank as i128 ^ i128::MIN).0;
         match self {

@@ -18,6 +18,7 @@ use parking_lot::Mutex;
 use phantom_algorithms::Registry;
 use phantom_bsp::{Error, Frame, FrameReader, Outbox, Rounds};
 use phantom_filter::{Filter, Quantity};
+use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::ResultColumn;
 use phantom_format::jobs::{Job, Measure, as_written};
@@ -146,7 +147,7 @@ impl Join<'_> {
         wanted: &[usize],
         index: &Index,
         affordable: usize,
-    ) -> Result<(Vec<Column>, BTreeMap<u32, Vec<Rows<u32>>>), Fault> {
+    ) -> Result<(Vec<ResultColumn>, BTreeMap<u32, Vec<Rows<u32>>>), Fault> {
         let (nodes, peers) = (self.nodes(), &self.graph.peers);
         let routes = Vec::from_iter(result.routes.iter().skip(peers.rank).step_by(nodes).cloned());
         let empty = Mutex::new(Vec::new());
@@ -158,21 +159,23 @@ impl Join<'_> {
                     ShardColumns { node: &self.run.node, snapshot: &result.snapshot, route, sharing: false };
                 shards.push(read(&shard, result, wanted).await?);
             }
-            // Every node is sent a message, even with no rows, and so learns the kinds of the columns.
-            let send = |(ids, columns): &(Column, Vec<Column>), outbox: &Outbox| {
+            // Every node is sent a message, even with no rows, and so learns the types of the columns.
+            let send = |(ids, columns, precisions): &Read, outbox: &Outbox| {
                 let keys = keys_of(ids);
                 rows_by_owner(&keys, nodes).into_iter().enumerate().try_for_each(|(owner, rows)| {
                     let owners = rows.iter().map(|&row| keys[row as usize]).collect();
                     outbox.send(
                         owner,
-                        &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::default()),
+                        &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::new(precisions)),
                     )
                 })
             };
             let found = Mutex::new(Vec::new());
             let look_up = |message: &mut FrameReader| {
+                let precisions: Vec<Option<Precision>> = message.value()?;
                 let Rows { owners, columns } = Rows::<Key>::take(message)?;
-                *empty.lock() = take(&columns, &[]);
+                let typed = |(column, precision): (Column, _)| ResultColumn { precision, ..column.into() };
+                *empty.lock() = take(&columns, &[]).into_iter().zip(precisions).map(typed).collect();
                 let mut places = Vec::from_iter(
                     owners.iter().zip(0..).filter_map(|(key, row)| Some((index.find(key)?, row))),
                 );
@@ -209,12 +212,14 @@ fn in_turns(routes: &[Route], most: usize, affordable: usize) -> impl Iterator<I
     routes.chunks(at_once).chain(std::iter::repeat(&[][..])).take(most.div_ceil(at_once))
 }
 
-/// The ids of one shard's rows of a result, and its wanted columns as its user sees them.
+/// The ids of one shard's rows of a result, its wanted columns as its user sees them, and the precisions of those that are decimals.
+type Read = (Column, Vec<Column>, Vec<Option<Precision>>);
+
 async fn read(
     shard: &ShardColumns<'_>,
     result: &ForeignResult,
     wanted: &[usize],
-) -> Result<(Column, Vec<Column>), Fault> {
+) -> Result<Read, Fault> {
     let stored = shard.result(result.output).await?;
     let mut columns = Vec::new();
     for &at in wanted {
@@ -222,7 +227,8 @@ async fn read(
             stored.columns.get(at).ok_or_else(|| Fault::Unreadable("a result lacks a column".into()))?;
         columns.push(directory::show(shard, &result.routes, column.clone(), Allowance::UNLIMITED).await?);
     }
-    Ok((shard.ids().await?.filter(&stored.has_row), columns))
+    let precisions = wanted.iter().map(|&at| stored.columns[at].precision).collect();
+    Ok((shard.ids().await?.filter(&stored.has_row), columns, precisions))
 }
 
 /// One shard's part of a result, from the pieces that have come. Columns that are not wanted stay empty.
@@ -230,7 +236,7 @@ fn line_up(
     output: Object,
     vertices: usize,
     wanted: &[usize],
-    empty: &[Column],
+    empty: &[ResultColumn],
     pieces: Vec<Rows<u32>>,
 ) -> ShardResult {
     let mut rows = vec![None; vertices];
@@ -239,12 +245,12 @@ fn line_up(
         .flat_map(|piece| &piece.owners)
         .zip(0..)
         .for_each(|(&index, row)| rows[index as usize] = Some(row));
-    let unwanted = ResultColumn { column: Column::ints(Vec::new()), holds_keys: false };
+    let unwanted = ResultColumn::from(Column::ints(Vec::new()));
     let mut columns = vec![unwanted; wanted.last().map_or(0, |last| last + 1)];
     for (number, (&at, empty)) in wanted.iter().zip(empty).enumerate() {
         let parts = Vec::from_iter(pieces.iter().map(|piece| piece.columns[number].clone()));
-        columns[at].column =
-            Column::concat(empty.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
+        let column = Column::concat(empty.column.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
+        columns[at] = ResultColumn { column, ..*empty };
     }
     ShardResult::new(output, Bitmap::matching(&rows, |row| row.is_some()), columns)
 }

@@ -69,7 +69,7 @@ fn other_inputs() -> Fault {
 #[cfg(test)]
 mod tests {
     use phantom_format::columns::Bitmap;
-    use phantom_format::jobs::Measured;
+    use phantom_format::jobs::{Measured, Numbers};
 
     use super::*;
 
@@ -80,7 +80,7 @@ mod tests {
         let chosen = phantom_filter::Verdicts { passing: chosen.clone(), overflowed: Some(chosen) };
         let measured = Measured {
             types: vec![3],
-            gives_integers: true,
+            numbers: Numbers::Decimals([38, 2]),
             widths: [0, 2],
             words: [Vec::new(), (0..200).collect()],
         };

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{ShardId, holder};
-use phantom_format::jobs::{Measure, Measured, Tallies};
+use phantom_format::jobs::{Fold, Measure, Measured, Numbers, Tallies};
 use phantom_layout::EdgeOrder;
 
 /// Everything in it goes by a vertex's position.
@@ -24,8 +24,8 @@ pub struct Ends {
 
 impl Ends {
     pub fn new(shard: ShardId, in_graph: Bitmap, records: Vec<Arc<Measured>>, measures: &[Measure]) -> Self {
-        let rows = measures.iter().flat_map(|measure| &measure.rows);
-        let tallies = rows.map(|rows| Mutex::new(Tallies::new(in_graph.len(), &rows.functions))).collect();
+        let tallies = |(measure, numbers): (&Measure, _)| Tallies::new(in_graph.len(), Fold::of(measure.purpose, numbers));
+        let tallies = measures.iter().zip(types(&records, measures)).map(tallies).map(Mutex::new).collect();
         let are_all_in_graph = in_graph.count() == in_graph.len();
         Self { shard, far: None, in_graph, are_all_in_graph, records, tallies }
     }
@@ -54,6 +54,12 @@ impl Ends {
             Self::new(far.shard, Bitmap::from_words(words, count), records.collect::<Option<_>>()?, measures);
         Some(Self { far: Some(far), ..ends })
     }
+}
+
+/// The type of each of some measures, given the `records` of their parts.
+pub fn types(records: &[Arc<Measured>], measures: &[Measure]) -> impl Iterator<Item = Numbers> {
+    let parts = measures.iter().flat_map(|measure| &measure.rows).map(|rows| rows.roles.len());
+    parts.scan(0, |first, parts| Some(records.get(std::mem::replace(first, *first + parts))?.numbers))
 }
 
 /// The vertices of a peer's shard that have rows on this node.

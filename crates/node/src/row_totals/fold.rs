@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
-use phantom_filter::{Combiner, Error};
+use phantom_filter::{Combiner, Error, Quantity};
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::{ShardId, Span};
-use phantom_format::jobs::{End, Measure, Number, OverRows, Purpose};
+use phantom_format::jobs::{End, Measure, OverRows, Purpose};
 use phantom_layout::EdgeOrder;
 
 use super::ends::Ends;
@@ -229,16 +229,13 @@ impl<'a> Folder<'a> {
             let [own, other] = End::BOTH.map(|end| at(end).0.records[number].pick(end, at(end).1));
             let numbers = part.combiner.numbers([&own, &other], count, |name| &taken[name]);
             let numbers = numbers.map_err(|error| part.failure(error))?;
-            if bytemuck::cast_slice::<_, u64>(&numbers).contains(&Number::OVERFLOWED.0) {
-                let is_extreme = self.measures[measure].purpose == Purpose::Extreme;
-                return Err(part.failure(phantom_filter::Quantity::overflow_in(
-                    &self.measures[measure].text,
-                    is_extreme,
-                )));
+            let Measure { text, purpose, .. } = &self.measures[measure];
+            let of_type = at(End::Own).0.records[number].numbers;
+            if of_type.has_overflow(&numbers) {
+                return Err(part.failure(Quantity::overflow_in(text, *purpose)));
             }
-            let is_bad = |number: &Number| !(0.0..f64::INFINITY).contains(&f64::from_bits(number.0));
-            if self.measures[measure].purpose == Purpose::Weight
-                && let Some(row) = numbers.iter().position(is_bad)
+            if *purpose == Purpose::Weight
+                && let Some(row) = of_type.first_bad_weight(&numbers)
             {
                 return Err(Failure::BadWeight(ends.each_ref().map(|(ends, at)| ends.locate(at[row]))));
             }

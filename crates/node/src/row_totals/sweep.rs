@@ -8,11 +8,11 @@ use phantom_bsp::{Error, Frame, FrameReader, Outbox, Rounds};
 use phantom_filter::Quantity;
 use phantom_format::columns::Bitmap;
 use phantom_format::graph::{ShardId, holder};
-use phantom_format::jobs::{Job, Measure, Measured, OverRows, Tallies};
+use phantom_format::jobs::{Function, Job, Measure, Measured, Numbers, OverRows, Tallies};
 use phantom_layout::EdgeOrder;
 use phantom_protocol::Fault;
 
-use super::ends::{Ends, FarEnds};
+use super::ends::{Ends, FarEnds, types};
 use super::fold::{Failure, Folder, Part};
 use crate::edge_values::chunks::{self, Chunk, Stored};
 use crate::measures::{Measurement, Measuring};
@@ -210,24 +210,23 @@ impl<'a> Sweep<'a> {
     pub fn finish(self) -> Vec<Vec<Measurement>> {
         let measures = self.folder.measures;
         let of_shard = |ends: Ends| {
-            let mut part = 0;
-            let of_measure = |(tallies, rows): (Mutex<Tallies>, &OverRows)| {
-                let gives_integers = ends.records[part].gives_integers;
-                part += rows.roles.len();
-                let width = rows.functions.len();
+            let of_measure = |((tallies, rows), numbers): ((Mutex<Tallies>, &OverRows), Numbers)| {
+                let width = Function::words_of(&rows.functions);
                 let mut words = Vec::with_capacity(width * ends.in_graph.len());
                 for totals in tallies.into_inner().iter() {
-                    words.extend(rows.functions.iter().map(|function| function.of(totals).0));
+                    for function in &rows.functions {
+                        words.extend(function.of(totals, numbers).into_iter().take(function.words()));
+                    }
                 }
                 Arc::new(Measured {
                     types: Vec::new(),
-                    gives_integers,
+                    numbers,
                     widths: [width, 0],
                     words: [words, Vec::new()],
                 })
             };
             let rows = measures.iter().flat_map(|measure| &measure.rows);
-            Vec::from_iter(ends.tallies.into_iter().zip(rows).map(of_measure))
+            Vec::from_iter(ends.tallies.into_iter().zip(rows).zip(types(&ends.records, measures)).map(of_measure))
         };
         let shards = self.reader.node.workers.map(self.shards.into_values(), of_shard);
         (0..measures.len()).map(|at| shards.iter().map(|shard| Ok(shard[at].clone())).collect()).collect()

@@ -35,7 +35,7 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
         |node, request: PickRows, _| async move {
             let rows = choose(&node, &request).await?;
             let columns = read::read(&node, &request, &rows).await?;
-            Ok(((), columns.iter().map(|column| Bytes::from(column.encode())).collect()))
+            Ok(columns.iter().map(|it| (it.precision, Bytes::from(it.column.encode()))).unzip())
         },
     )
 }

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use phantom_api::MAX_ROWS_BYTES;
 use phantom_format::columns::Column;
+use phantom_format::columns::decimal::Precision;
 use phantom_format::graph::ResultColumn;
 use phantom_protocol::{Fault, PickRows, Route, StoredResult};
 use phantom_runtime::memory::Precedence;
@@ -33,11 +34,13 @@ struct ReadRows {
 
 #[derive(Serialize, Deserialize)]
 enum Reply {
-    /// For each column, whether it holds keys.
-    Sent(Vec<bool>),
+    Sent(Vec<Meaning>),
     /// How many bytes the rows take.
     Measured(usize),
 }
+
+/// Whether a column holds keys, and its precision if it is a decimal.
+type Meaning = (bool, Option<Precision>);
 
 /// What has come of asking a holder.
 enum Gathered {
@@ -51,7 +54,7 @@ impl Request for ReadRows {
 }
 
 /// The columns of these rows, as their user sees them.
-pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<Vec<Column>, Fault> {
+pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<Vec<ResultColumn>, Fault> {
     let mut positions_by_shard = BTreeMap::<u32, Vec<usize>>::new();
     for (position, row) in rows.iter().enumerate() {
         positions_by_shard.entry(row.shard).or_default().push(position);
@@ -71,11 +74,11 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
         async move {
             match holders::call(node, &holder, &request, &[]).await? {
                 (Reply::Measured(bytes), _) => Ok(vec![Gathered::Withheld(routes, bytes)]),
-                (Reply::Sent(hold_keys), bulk) => {
-                    let shards = routes.iter().zip(bulk.chunks(hold_keys.len()));
+                (Reply::Sent(meanings), bulk) => {
+                    let shards = routes.iter().zip(bulk.chunks(meanings.len()));
                     shards
                         .map(|(route, encoded)| {
-                            Ok(Gathered::Shard(route.shard, decode(encoded, &hold_keys)?))
+                            Ok(Gathered::Shard(route.shard, decode(encoded, &meanings)?))
                         })
                         .collect()
                 }
@@ -122,10 +125,10 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
         let pieces: Vec<_> = shards.values().map(|columns| columns[number].column.clone()).collect();
         let column = Column::concat(first.column.kind(), &pieces).take_rows(&gathered_rows);
         let stored_bytes = column.memory();
-        let column = ResultColumn { column, holds_keys: first.holds_keys };
+        let column = ResultColumn { column, ..*first };
         let shown = directory::show(&own_shard, &directory, column, Allowance::OF_PICKED_ROWS).await?;
         allowance.spend(shown.memory().saturating_sub(stored_bytes))?;
-        columns.push(shown);
+        columns.push(ResultColumn { precision: first.precision, ..shown.into() });
     }
     Ok(columns)
 }
@@ -136,7 +139,7 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
         server,
         Precedence::ForClient,
         |node, ReadRows { result, shards, most_bytes }, _| async move {
-            let mut hold_keys = Vec::new();
+            let mut meanings = Vec::new();
             let mut bulk = Vec::new();
             let mut bytes = 0;
             let mut allowance = Allowance::OF_PICKED_ROWS;
@@ -144,11 +147,11 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
                 let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing: false };
                 let columns = read_shard(&shard, &result, indices, &mut allowance).await?;
                 bytes += columns.iter().map(|it| it.column.memory()).sum::<usize>();
-                hold_keys = columns.iter().map(|it| it.holds_keys).collect();
+                meanings = columns.iter().map(|it| (it.holds_keys, it.precision)).collect();
                 bulk.extend(columns.iter().map(|it| Bytes::from(it.column.encode())));
             }
             Ok(if bytes <= most_bytes {
-                (Reply::Sent(hold_keys), bulk)
+                (Reply::Sent(meanings), bulk)
             } else {
                 (Reply::Measured(bytes), Vec::new())
             })
@@ -162,27 +165,26 @@ async fn read_shard(
     indices: &[u32],
     allowance: &mut Allowance,
 ) -> Result<Vec<ResultColumn>, Fault> {
-    let mut columns = Vec::new();
-    let mut add = |column, holds_keys| columns.push(ResultColumn { column, holds_keys });
-    add(allowance.take(&*shard.ids().await?, indices.iter().copied().map(Some))?, false);
+    let mut columns = vec![allowance.take(&*shard.ids().await?, indices.iter().copied().map(Some))?.into()];
     let result = shard.result(stored.output).await?;
-    for ResultColumn { column, holds_keys } in &result.columns {
-        add(allowance.take(column, indices.iter().map(|&index| result.row_of(index)))?, *holds_keys);
+    for stored in &result.columns {
+        let column = allowance.take(&stored.column, indices.iter().map(|&index| result.row_of(index)))?;
+        columns.push(ResultColumn { column, ..*stored });
     }
     if !stored.properties.is_empty() {
         let order = shard.order().await?;
         for &field in &stored.properties {
-            add(shard.property_of(field, &order, indices, allowance).await?, false);
+            columns.push(shard.property_of(field, &order, indices, allowance).await?.into());
         }
     }
     Ok(columns)
 }
 
-fn decode(encoded: &[Bytes], hold_keys: &[bool]) -> Result<Vec<ResultColumn>, Fault> {
-    let decode_one = |(bytes, &holds_keys): (&Bytes, _)| {
-        Ok(ResultColumn { column: Column::decode(bytes).map_err(|_| malformed())?, holds_keys })
+fn decode(encoded: &[Bytes], meanings: &[Meaning]) -> Result<Vec<ResultColumn>, Fault> {
+    let decode_one = |(bytes, &(holds_keys, precision)): (&Bytes, _)| {
+        Ok(ResultColumn { column: Column::decode(bytes).map_err(|_| malformed())?, holds_keys, precision })
     };
-    encoded.iter().zip(hold_keys).map(decode_one).collect()
+    encoded.iter().zip(meanings).map(decode_one).collect()
 }
 
 fn malformed() -> Fault {

@@ -4,7 +4,7 @@ use anyhow::{Result, ensure};
 use itertools::Itertools;
 use serde::Deserialize;
 
-use super::aggregates::SUM_ERROR;
+use super::totals;
 use crate::answer::{Answer, Values};
 use crate::filter::{Expression, Row, Scope, double};
 use crate::rows::Passing;
@@ -37,14 +37,18 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight }: Parameters) -> Res
         weight.map(|text| Expression::parse(graph.graph, &unused, &text, Scope::Row)).transpose()?
     {
         let weigh = |&row: &Row| {
-            let weight = double(&weight.value(row)?)?;
+            let value = weight.value(row)?;
+            let weight = double(&value)?;
             ensure!(weight >= 0.0 && weight.is_finite(), "a row weighs {weight}");
-            Ok(weight)
+            Ok(value)
         };
+        let zero = totals::zero(weight.width())?;
         for (name, is_source) in [("in_sum", false), ("out_sum", true)] {
-            let sum = |v| passing.at(v, is_source).iter().map(weigh).sum::<Result<f64>>();
-            let sums = (0..graph.selected.len()).map(|v| sum(v).map(|sum| Some((sum, SUM_ERROR * sum))));
-            columns.push((name, Values::Bounded(sums.try_collect()?)));
+            let sum = |v| {
+                let weights = passing.at(v, is_source).iter().map(weigh).chain([Ok(zero.clone())]);
+                totals::total(totals::sum(&weights.collect::<Result<Vec<_>>>()?)?)
+            };
+            columns.push((name, Values::Totals((0..graph.selected.len()).map(sum).try_collect()?)));
         }
     }
     Ok(super::answer(graph, graph.vertices(), columns))

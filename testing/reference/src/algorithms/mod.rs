@@ -17,6 +17,7 @@ mod scc;
 mod sssp;
 mod temporal_reach;
 mod timed_cycles;
+mod totals;
 mod triangles;
 mod wide;
 

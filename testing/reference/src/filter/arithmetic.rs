@@ -131,7 +131,7 @@ fn integer(value: &Value) -> i64 {
     }
 }
 
-fn decimal(value: &Value) -> Result<BigDecimal> {
+pub fn decimal(value: &Value) -> Result<BigDecimal> {
     Ok(if Width::of(value) == Some(Width::Integer) {
         integer(value).into()
     } else {
@@ -139,7 +139,7 @@ fn decimal(value: &Value) -> Result<BigDecimal> {
     })
 }
 
-fn exact(decimal: &BigDecimal) -> Result<Value> {
+pub fn exact(decimal: &BigDecimal) -> Result<Value> {
     let text = decimal.to_plain_string();
     Ok(Value::Exact(text.parse()?, Some(Box::new(text))))
 }

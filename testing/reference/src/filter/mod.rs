@@ -8,13 +8,15 @@ mod calls;
 mod parse;
 mod times;
 mod tokens;
+mod values;
 
 use std::cmp::Ordering;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
 
-pub(crate) use self::arithmetic::{Width, double};
+pub(crate) use self::arithmetic::{Width, decimal, double, exact};
+pub(crate) use self::values::{Call, Outline};
 use crate::graph::{Graph, Vertex};
 use crate::property::Property;
 use crate::uses::Used;

@@ -35,7 +35,11 @@ pub(super) fn parse<'g>(
     text: &str,
     scope: Scope,
 ) -> Result<Expression<'g>> {
-    let tokens = tokens::split(text)?.into_iter().peekable();
+    parse_tokens(graph, used, tokens::split(text)?, scope)
+}
+
+pub(super) fn parse_tokens<'g>(graph: &'g Graph, used: &'g Used, tokens: Vec<Token>, scope: Scope) -> Result<Expression<'g>> {
+    let tokens = tokens.into_iter().peekable();
     let mut parser = Parser { graph, used, scope, tokens, depth: 0 };
     let expression = parser.disjunction()?;
     match parser.tokens.next() {
