@@ -110,7 +110,8 @@ def assert_same_rows(found: pa.Table, expected: duckdb.DuckDBPyRelation, what: d
     assert len(rows) == len(wanted), what
     for row, right in zip(rows, wanted, strict=True):
         for (column, value), other in zip(row.items(), right, strict=True):
-            close = None if other is None else pytest.approx(float(other), rel=1e-9, abs=1e-9)
+            is_rounded = isinstance(other, float) and not isinstance(value, Decimal)
+            close = pytest.approx(other, rel=1e-9, abs=1e-9) if is_rounded else other
             assert value == close, what.get(column)
 
 

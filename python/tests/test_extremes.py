@@ -75,10 +75,11 @@ def test_the_least_and_the_greatest_of_integers_are_those_integers(graph):
 
 
 def test_the_greatest_decimal_is_not_rounded_unless_floats_are_asked_for(graph):
-    with pytest.raises(phantom.JobFailed, match="more digits"):
-        graph.summary("ring", {"most": "max(balance)"}).wait()
-    with pytest.raises(phantom.JobFailed, match="more digits"):
-        graph.aggregate({"most": "max(other.balance - self.ring)"}).wait()
+    balances = graph.degree().to_arrow(with_columns="balance")["balance"].drop_null().to_pylist()
+    greatest = graph.summary("ring", {"most": "max(balance)"}).to_arrow(top=1)["most"].to_pylist()
+    assert greatest == [max(balances)] and greatest != [float(max(balances))]
+    job = graph.aggregate({"most": "max(other.balance - 0 * self.ring)"})
+    assert job.to_arrow(top=1)["most"].to_pylist() == greatest
     graph.summary("ring", {"most": "max(balance * 1e0)"}).wait()
 
 
@@ -206,9 +207,10 @@ def test_long_decimals_at_the_two_ends_of_an_edge_are_told_apart(cluster):
     vertices = pa.table({"id": [1, 2], "x": balances})
     graph = cluster.load("two-cents-apart", edges, vertices, edge_columns="paid")
     values = {"same": "sum(other.x = self.x)", "gap": "max(other.x - self.x)"}
-    assert graph.aggregate(values).to_arrow(ids=[1]).to_pylist() == [{"id": 1, "same": 0, "gap": -0.02}]
+    cents = Decimal("0.02")
+    assert graph.aggregate(values).to_arrow(ids=[1]).to_pylist() == [{"id": 1, "same": 0, "gap": -cents}]
     job = graph.aggregate({"all": "sum(other.x = paid)", "left": "sum(self.x - paid)"}, over="rows")
-    assert job.to_arrow(ids=[1]).to_pylist() == [{"id": 1, "all": 1, "left": 0.02}]
+    assert job.to_arrow(ids=[1]).to_pylist() == [{"id": 1, "all": 1, "left": cents}]
 
 
 @pytest.mark.parametrize("over", ["neighbours", "rows"])

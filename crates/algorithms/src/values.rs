@@ -6,7 +6,9 @@
 
 use std::collections::BTreeMap;
 
-use phantom_engine::{Cost, Error, Field, Graph, Members, Needs, Or, Output, Readings, Result, Vertex, Vertices};
+use phantom_engine::{
+    Cost, Error, Field, Graph, Members, Needs, Or, Output, Readings, Result, Vertex, Vertices,
+};
 use phantom_filter::{Calculation, Call, Quantity};
 use phantom_format::graph::PartColumn;
 use phantom_format::jobs::{Cell, Fold, Function, Measure, Numbers, Purpose, Totals};
@@ -75,7 +77,9 @@ impl TryFrom<BTreeMap<String, String>> for Values {
             all.values.push(Value { name, calculation, calls });
         }
         if all.arguments.len() > MOST_MEASURES {
-            return Err(format!("it aggregates over {MOST_MEASURES} different expressions; split it among several jobs"));
+            return Err(format!(
+                "it aggregates over {MOST_MEASURES} different expressions; split it among several jobs"
+            ));
         }
         if all.arguments.is_empty() {
             all.arguments.push(Argument { text: "0".into(), functions: Vec::new() });
@@ -115,7 +119,8 @@ impl Values {
     }
 
     pub fn measures(&self, is_of_edges: bool) -> Vec<Measure> {
-        let measure = |it: &Argument| Measure { text: it.text.clone(), is_of_edges, purpose: it.purpose(), rows: None };
+        let measure =
+            |it: &Argument| Measure { text: it.text.clone(), is_of_edges, purpose: it.purpose(), rows: None };
         self.arguments.iter().map(measure).collect()
     }
 
@@ -132,7 +137,11 @@ impl Values {
     /// What it takes to hold the functions' words and to pack the columns, beside what `finding` the totals takes.
     pub fn needs(&self, finding: Needs) -> Needs {
         let words: usize = self.arguments.iter().map(|it| Function::words_of(&it.functions)).sum();
-        Needs { state: finding.state + Cost::bytes(size_of::<u64>() * words), row_bytes: self.row_bytes(), ..finding }
+        Needs {
+            state: finding.state + Cost::bytes(size_of::<u64>() * words),
+            row_bytes: self.row_bytes(),
+            ..finding
+        }
     }
 
     /// A shard's columns are unpacked until all of them are packed. Each is made of the cells of its calls.
@@ -157,7 +166,10 @@ impl Values {
             let mut fields = fields.iter();
             for function in functions {
                 let cell = function.of(totals, numbers);
-                cell[..function.words()].iter().zip(&mut fields).for_each(|(&word, field)| field.set(v, word));
+                cell[..function.words()]
+                    .iter()
+                    .zip(&mut fields)
+                    .for_each(|(&word, field)| field.set(v, word));
             }
             Or(u8::from(totals.has_overflowed()))
         });
@@ -168,7 +180,12 @@ impl Values {
     }
 
     /// Makes an output of some rows, from what [`finish`](Self::finish) has kept of each measure.
-    pub async fn output(&self, graph: &mut Graph, rows: &Vertices, kept: &[Vec<Field<u64>>]) -> Result<Output> {
+    pub async fn output(
+        &self,
+        graph: &mut Graph,
+        rows: &Vertices,
+        kept: &[Vec<Field<u64>>],
+    ) -> Result<Output> {
         self.output_words(graph, rows, |v, measure, word| kept[measure][word].get(v)).await
     }
 
@@ -185,11 +202,13 @@ impl Values {
         rows: &Vertices,
         word: impl Fn(Vertex, usize, usize) -> u64 + Sync,
     ) -> Result<Output> {
-        let types = Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure).numbers()));
+        let types =
+            Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure).numbers()));
         let column = |members: Members, position: usize| {
             let Value { name, calculation, calls } = &self.values[position];
             let of_call = |&(measure, function): &(usize, Function)| {
-                let cells = cells_of(members, function, self.functions_of(measure), |v, at| word(v, measure, at));
+                let cells =
+                    cells_of(members, function, self.functions_of(measure), |v, at| word(v, measure, at));
                 (function.gives(types[measure]), cells)
             };
             let evaluated = calculation.evaluate(calls.iter().map(of_call).collect());
@@ -201,7 +220,12 @@ impl Values {
 }
 
 /// The cells of a `function` at some members, whose `word`s are those of `all` the functions of its measure.
-pub fn cells_of(members: Members, function: Function, all: &[Function], word: impl Fn(Vertex, usize) -> u64) -> Vec<Cell> {
+pub fn cells_of(
+    members: Members,
+    function: Function,
+    all: &[Function],
+    word: impl Fn(Vertex, usize) -> u64,
+) -> Vec<Cell> {
     let first = Function::words_of(all.split(|&it| it == function).next().unwrap_or_default());
     members.map(|v| [word(v, first), if function.words() == 2 { word(v, first + 1) } else { 0 }])
 }

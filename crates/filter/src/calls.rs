@@ -80,13 +80,13 @@ impl Calculation {
             uncopied = tokens.rest();
             calls.push((call, format!("{:.60}{}\0", written.trim_end(), "\0".repeat(calls.len()))));
         }
+        if calls.is_empty() {
+            return Err(Error(format!("it must be {NEEDS_A_CALL}, or be computed from those")));
+        }
         let rest = parse(&(rest + uncopied))?;
         let call_named = |name: &str| calls.get(name.strip_prefix('\0')?.parse::<usize>().ok()?);
         if let Some(name) = rest.columns().into_iter().find(|name| call_named(name).is_none()) {
             return Err(Error(format!("`{name:.200}` must be inside an aggregate: {NEEDS_A_CALL}")));
-        }
-        if calls.is_empty() {
-            return Err(Error(format!("it needs an aggregate: {NEEDS_A_CALL}")));
         }
         let rest = rest.replacing(&|name| call_named(name).map(|(_, name)| Operand::Column(name.clone())));
         Ok(Self { calls, rest })
@@ -104,7 +104,9 @@ impl Calculation {
         }
         let names = || self.calls.iter().map(|(_, name)| name.as_str());
         let fields_of = |(name, &(numbers, _)): (&str, &(Numbers, _))| {
-            cells::type_of(numbers).fields(name).map(move |field| Field { precision: numbers.precision(), ..field })
+            cells::type_of(numbers)
+                .fields(name)
+                .map(move |field| Field { precision: numbers.precision(), ..field })
         };
         let fields = Vec::from_iter(names().zip(&calls).flat_map(fields_of));
         let formula = Formula::bind(&self.rest, &fields, bind)?;
@@ -114,9 +116,11 @@ impl Calculation {
         let mut values = Vec::with_capacity(rows);
         for first in (0..rows).step_by(ROWS_AT_ONCE) {
             let range = first..rows.min(first + ROWS_AT_ONCE);
-            let computed = calls.iter().map(|(numbers, cells)| cells::computed(&cells[range.clone()], *numbers));
+            let computed =
+                calls.iter().map(|(numbers, cells)| cells::computed(&cells[range.clone()], *numbers));
             let given = Vec::from_iter(names().zip(computed));
-            let chunk = Chunk { given: &given, ..Chunk::new(range.len(), &|_| unreachable!("all are given")) };
+            let chunk =
+                Chunk { given: &given, ..Chunk::new(range.len(), &|_| unreachable!("all are given")) };
             let words = cells::words(formula.compute(&chunk)?, numbers);
             values.extend(words.chunks(numbers.words()).map(|words| [words[0], *words.get(1).unwrap_or(&0)]));
         }
@@ -140,7 +144,9 @@ fn function_at(tokens: &Tokens) -> Result<Option<Function>, Error> {
     match function {
         _ if !ahead.is("(") => Ok(None),
         Some((_, function)) => Ok(Some(function)),
-        None => Err(Error("`last` needs rows in order of time, and these have no order; use min or max".into())),
+        None => {
+            Err(Error("`last` needs rows in order of time, and these have no order; use min or max".into()))
+        }
     }
 }
 
@@ -156,7 +162,9 @@ fn read_call(function: Function, tokens: &mut Tokens) -> Result<Call, Error> {
         condition = Some(up_to_parenthesis(tokens)?);
     }
     if tokens.is("OVER") {
-        return Err(Error("OVER needs a frame, and this job has none; pick rows with FILTER (WHERE ...)".into()));
+        return Err(Error(
+            "OVER needs a frame, and this job has none; pick rows with FILTER (WHERE ...)".into(),
+        ));
     }
     Ok(match condition {
         None if counts_rows => Call { function: Function::CountRows, argument: String::new() },
@@ -182,7 +190,10 @@ fn up_to_parenthesis<'a>(tokens: &mut Tokens<'a>) -> Result<&'a str, Error> {
     let mut depth = 0usize;
     while (depth > 0 || !tokens.is(")")) && *tokens.peek() != Token::End {
         if function_at(tokens)?.is_some() {
-            return Err(Error("an aggregate cannot be inside another; compute the inner one in a job that this `uses`".into()));
+            return Err(Error(
+                "an aggregate cannot be inside another; compute the inner one in a job that this `uses`"
+                    .into(),
+            ));
         }
         depth = depth + usize::from(tokens.is("(")) - usize::from(tokens.is(")"));
         tokens.advance()?;
@@ -200,10 +211,14 @@ mod tests {
 
     #[test]
     fn calls_are_found_by_tokens_and_not_inside_strings_or_comments() {
-        let text = "SUM( a * (b + 1) ) / count(*) - count(x = ')' -- max(\n) filter (where sum > 1) /* min(y) */";
-        let calls = Vec::from_iter(Calculation::parse(text).unwrap().calls().map(|it| (it.function, it.argument.clone())));
+        let text =
+            "SUM( a * (b + 1) ) / count(*) - count(x = ')' -- max(\n) filter (where sum > 1) /* min(y) */";
+        let calls = Vec::from_iter(
+            Calculation::parse(text).unwrap().calls().map(|it| (it.function, it.argument.clone())),
+        );
         let filtered = "CASE WHEN (sum > 1) AND (x = ')' -- max(\n) IS NOT NULL THEN 1 END";
-        let expected = [(Function::Sum, "a * (b + 1)"), (Function::CountRows, ""), (Function::Count, filtered)];
+        let expected =
+            [(Function::Sum, "a * (b + 1)"), (Function::CountRows, ""), (Function::Count, filtered)];
         assert_eq!(calls, expected.map(|(function, argument)| (function, argument.to_owned())));
     }
 
@@ -211,7 +226,7 @@ mod tests {
     fn what_is_no_value_is_refused_with_its_cause() {
         for (text, clue) in [
             ("sum(a) / b", "`b` must be inside an aggregate"),
-            ("1", "needs an aggregate"),
+            ("1", "must be count(*), or"),
             ("sum(max(a))", "inside another"),
             ("count(*) FILTER (WHERE count(*) > 1)", "inside another"),
             ("count(*) FILTER (a > 1)", "Expected WHERE"),
@@ -219,7 +234,7 @@ mod tests {
             ("sum(a) OVER p", "OVER"),
             ("sum()", "Expected an expression"),
             ("sum(a", "Expected )"),
-            ("median(a)", "unexpected median"),
+            ("median(a) + sum(a)", "unexpected median"),
             ("sum(abc) sum(b)", "character 10"),
             (&["count(*)"; 33].join("+"), "more than 32"),
         ] {

@@ -40,7 +40,11 @@ fn precision_of(expression: &Expression, fields: &[Field]) -> Option<[usize; 2]>
     let (function, parts) = match expression {
         Expression::Operand(Operand::Column(name)) => {
             let field = field_named(name, fields).ok()?;
-            return if field.kind == Kind::Float { Some(field.precision?.map(usize::from)) } else { Some(OF_AN_INTEGER) };
+            return if field.kind == Kind::Float {
+                Some(field.precision?.map(usize::from))
+            } else {
+                Some(OF_AN_INTEGER)
+            };
         }
         Expression::Operand(Operand::Literal(literal)) => {
             return Some(match literal {
@@ -53,9 +57,12 @@ fn precision_of(expression: &Expression, fields: &[Field]) -> Option<[usize; 2]>
         Expression::Operation(Operation::Compute(function), parts) => (function, parts),
         Expression::Operation(..) => return Some(OF_AN_INTEGER),
     };
-    let values = parts.iter().enumerate().filter(|&(place, _)| !function.has_condition_at(place, parts.len()));
+    let values =
+        parts.iter().enumerate().filter(|&(place, _)| !function.has_condition_at(place, parts.len()));
     let precisions: Vec<_> = values.map(|(_, part)| precision_of(part, fields)).collect::<Option<_>>()?;
-    let Function::Arithmetic(signs) = function else { return Some(decimal::covering(precisions)?.map(usize::from)) };
+    let Function::Arithmetic(signs) = function else {
+        return Some(decimal::covering(precisions)?.map(usize::from));
+    };
     let scale = signs.iter().zip(&precisions[1..]).fold(precisions[0][1], |all, (&sign, &[_, scale])| {
         if sign == Sign::Times { all + scale } else { all.max(scale) }
     });
@@ -78,10 +85,13 @@ pub fn type_of(numbers: Numbers) -> Type {
 pub fn words(computed: Computed, numbers: Numbers) -> Vec<u64> {
     let missing = [computed.nulls().map(|nulls| !nulls.inner()), computed.overflowed.clone()];
     if !numbers.is_float() {
-        return marked(units(computed, numbers), missing, [Units::NULL.0, Units::OVERFLOWED.0]).into_flattened();
+        return marked(units(computed, numbers), missing, [Units::NULL.0, Units::OVERFLOWED.0])
+            .into_flattened();
     }
     let floats = match computed.of_type.is_number() {
-        true => computed.widened(Type::Float).float_values().iter().map(|&float| Number::of(float).0).collect(),
+        true => {
+            computed.widened(Type::Float).float_values().iter().map(|&float| Number::of(float).0).collect()
+        }
         false => vec![0; computed.column.len()],
     };
     marked(floats, missing, [Number::NULL.0, Number::OVERFLOWED.0])
@@ -113,7 +123,13 @@ fn units(computed: Computed, numbers: Numbers) -> Vec<Cell> {
                 match Fixed::short_units(float, power).filter(|_| is_short) {
                     Some(units) => whole(units),
                     None if floats.is_null(row) => Units::NULL.0,
-                    None => computed.fixed(row).and_then(|it| it.units_at(scale.into())).map_or(Units::OVERFLOWED, Units::of).0,
+                    None => {
+                        computed
+                            .fixed(row)
+                            .and_then(|it| it.units_at(scale.into()))
+                            .map_or(Units::OVERFLOWED, Units::of)
+                            .0
+                    }
                 }
             };
             floats.values().iter().enumerate().map(of_row).collect()
@@ -129,9 +145,9 @@ pub fn computed(cells: &[Cell], numbers: Numbers) -> Computed {
     let nulls = nulls.map(|rows| NullBuffer::new(!&rows));
     let words = cells.iter().map(|cell| cell[0]);
     let computed = match numbers {
-        Numbers::Decimals([_, scale]) => {
-            Computed::decimals(nulls, cells.len(), |row| Some(Fixed::of_units(Units(cells[row]).get()?, scale.into())))
-        }
+        Numbers::Decimals([_, scale]) => Computed::decimals(nulls, cells.len(), |row| {
+            Some(Fixed::of_units(Units(cells[row]).get()?, scale.into()))
+        }),
         _ => Computed::new(type_of(numbers), column_of_words(type_of(numbers).kind(), words, nulls)),
     };
     Computed { overflowed, ..computed }
@@ -140,10 +156,14 @@ pub fn computed(cells: &[Cell], numbers: Numbers) -> Computed {
 /// A column of values that take one word each.
 pub fn column_of_words(kind: Kind, words: impl Iterator<Item = u64>, nulls: Option<NullBuffer>) -> Column {
     match kind {
-        Kind::Bool => Column::Bool(arrow_array::BooleanArray::new(words.map(|word| word != 0).collect(), nulls)),
+        Kind::Bool => {
+            Column::Bool(arrow_array::BooleanArray::new(words.map(|word| word != 0).collect(), nulls))
+        }
         Kind::Float => Column::Float(PrimitiveArray::new(words.map(f64::from_bits).collect(), nulls)),
         Kind::Date => Column::Date(PrimitiveArray::new(words.map(|word| word as i32).collect(), nulls)),
-        Kind::Timestamp => Column::Timestamp(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls)),
+        Kind::Timestamp => {
+            Column::Timestamp(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls))
+        }
         _ => Column::Int(PrimitiveArray::new(words.map(|word| word as i64).collect(), nulls)),
     }
 }

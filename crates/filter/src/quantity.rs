@@ -177,7 +177,8 @@ impl Quantity {
                 .map(|term| Formula::bind(&term.with_nulls(&untyped), &fields, bind))
                 .collect::<Result<_, _>>()
         };
-        let exact = cells::numbers_of(of_type, &self.whole.with_nulls(&untyped), &fields).filter(|_| self.purpose.is_exact());
+        let exact = cells::numbers_of(of_type, &self.whole.with_nulls(&untyped), &fields)
+            .filter(|_| self.purpose.is_exact());
         let mut recorder = Recorder {
             terms: [bind_all(End::Own)?, bind_all(End::Other)?],
             untyped: untyped
@@ -227,7 +228,9 @@ impl Quantity {
         let formula = Formula::bind(expression, fields, bind)?;
         let wanted = match self.purpose {
             Purpose::Extreme if formula.of_type.is_string() => "a number, a boolean or a time",
-            Purpose::Number | Purpose::Sum | Purpose::Spread | Purpose::Weight if !formula.of_type.is_number() => {
+            Purpose::Number | Purpose::Sum | Purpose::Spread | Purpose::Weight
+                if !formula.of_type.is_number() =>
+            {
                 "a number or a boolean"
             }
             _ => return Ok(formula),

@@ -83,7 +83,9 @@ impl Scan<'_> {
                 }
                 let mut columns = BTreeMap::from_iter(columns);
                 for names in &decimals {
-                    let Column::Text(merged) = &*columns[names[0].as_str()] else { unreachable!("it is text") };
+                    let Column::Text(merged) = &*columns[names[0].as_str()] else {
+                        unreachable!("it is text")
+                    };
                     let both = decimal::split(merged).map(Arc::new);
                     columns.extend(names.iter().map(String::as_str).zip(both));
                 }

@@ -133,7 +133,11 @@ impl<'a> UsedColumns<'a> {
     pub fn fields(&self) -> impl Iterator<Item = Field> {
         let of_results = self.numbers.iter().filter(|numbers| numbers.name != "id");
         of_results.map(|numbers| Field {
-            precision: if let Meaning::Decimals(precision) = numbers.meaning { Some(precision) } else { None },
+            precision: if let Meaning::Decimals(precision) = numbers.meaning {
+                Some(precision)
+            } else {
+                None
+            },
             ..Field::new(numbers.name, self.source(numbers).kind())
         })
     }
@@ -199,7 +203,11 @@ impl<'a> UsedColumns<'a> {
                 };
                 let Some(stored) = result.columns.get(at) else { continue };
                 let names_strings = stored.holds_keys && self.shard.snapshot.text_ids;
-                let meaning = if names_strings { Meaning::Keys } else { stored.precision.map_or(Meaning::Themselves, Meaning::Decimals) };
+                let meaning = if names_strings {
+                    Meaning::Keys
+                } else {
+                    stored.precision.map_or(Meaning::Themselves, Meaning::Decimals)
+                };
                 add(name, meaning, &|| stored.column.take(indices.iter().map(|&index| result.row_of(index))));
             }
         }

@@ -52,7 +52,9 @@ impl Cell {
             Value::Float(real) => Self::Real(real),
             Value::Date(day) => Self::of_time(Kind::Date, day),
             Value::Time(time) | Value::Instant(time, _) => Self::Time(time),
-            Value::Decimal(..) | Value::Exact(..) => Self::Decimal(decimal(value)?.normalized().to_plain_string()),
+            Value::Decimal(..) | Value::Exact(..) => {
+                Self::Decimal(decimal(value)?.normalized().to_plain_string())
+            }
             _ => bail!("{value:?} is in no result"),
         })
     }
@@ -210,7 +212,9 @@ impl Answer<'_> {
             (Values::Reals { values, floor }, Cell::Real(found)) => {
                 (found - values[vertex]).abs() <= RELATIVE_ERROR * values[vertex].max(*floor)
             }
-            (Values::Bounded(values), Cell::Real(found)) => values[vertex].is_some_and(|it| is_near(*found, it)),
+            (Values::Bounded(values), Cell::Real(found)) => {
+                values[vertex].is_some_and(|it| is_near(*found, it))
+            }
             (Values::Totals(totals), _) => match (&totals[vertex], found) {
                 (Total::Open, _) => true,
                 (&Total::Near(value, error), Cell::Real(found)) => is_near(*found, (value, error)),

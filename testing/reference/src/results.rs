@@ -71,7 +71,9 @@ fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
             })?;
             times.into_iter().map(|time| time.map_or(Cell::Null, |time| Cell::of_time(kind, time))).collect()
         }
-        Values::Totals(_) => (0..column.len()).map(|row| Cell::of_value(&value(column, row)?)).try_collect()?,
+        Values::Totals(_) => {
+            (0..column.len()).map(|row| Cell::of_value(&value(column, row)?)).try_collect()?
+        }
         Values::Reals { .. } | Values::Bounded(_) => {
             let reals = column.as_primitive_opt::<Float64Type>().context("values are not doubles")?;
             reals.iter().map(|real| real.map_or(Cell::Null, Cell::Real)).collect()

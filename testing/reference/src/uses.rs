@@ -11,7 +11,9 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::Array;
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Date32Type, Decimal128Type, Decimal256Type, Float64Type, Int64Type, TimestampMicrosecondType};
+use arrow_array::types::{
+    Date32Type, Decimal128Type, Decimal256Type, Float64Type, Int64Type, TimestampMicrosecondType,
+};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job, Target};
 
@@ -54,7 +56,9 @@ impl Used {
                     Cell::Real(real) => Value::Float(real),
                     Cell::Time(time) => Value::Time(time),
                     Cell::Bool(truth) => Value::Bool(truth),
-                    Cell::Decimal(text) => Value::Exact(text.parse().expect("it is a number"), Some(text.into())),
+                    Cell::Decimal(text) => {
+                        Value::Exact(text.parse().expect("it is a number"), Some(text.into()))
+                    }
                 };
             }
         }

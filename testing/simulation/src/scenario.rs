@@ -340,7 +340,8 @@ fn analysis_pools(_: &Spec) -> Result<Pools> {
     let uses = json!({"c": "cores"});
     let around =
         json!({"rows": "count(*)", "risk": "avg(other.risk)", "gap": "max(other.c.core - self.c.core)"});
-    let within = json!({"size": "count(*)", "risk": "sum(risk * 2)", "last": "max(id)"});
+    let within =
+        json!({"size": "count(*)", "risk": "sum(risk * 2)", "last": "max(id)", "exact": "sum(id % 7 * 0.1)"});
     let flagged = "risk > 0.9";
     let jobs = [
         json!({"name": "cores", "algorithm": "kcore", "where": "risk > 0.1"}),

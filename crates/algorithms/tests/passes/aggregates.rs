@@ -16,9 +16,11 @@ fn passes() -> Vec<Vec<Job>> {
         "own": "sum(self.bucket)",
         "gap": "max(abs(other.id - self.id) / self.bucket)",
         "alike": "sum(other.bucket = self.bucket OR other.id < 9)",
+        "fees": "sum(other.id * 0.01) FILTER (WHERE other.bucket > self.bucket) - min(other.id * 0.01)",
+        "spread": "stddev(other.id) / count(*)",
     });
-    let within =
-        json!({"size": "count(*)", "mean": "avg(1 / (id - 7))", "last": "max(id)", "first": "min(id)"});
+    let within = json!({"size": "count(*)", "mean": "avg(1 / (id - 7))", "last": "max(id)", "first": "min(id)",
+               "fees": "sum(id * 0.01)", "spread": "stddev(id)", "any": "max(id % 50 = 0)"});
     let mut passes = Vec::new();
     for filter in [Value::Null, json!("bucket < 7")] {
         let mut add = |jobs: &[Value]| {

@@ -25,7 +25,12 @@ impl Table {
     }
 
     /// `precisions` has one for each of the job's own columns.
-    pub(super) fn new(manifest: &Manifest, precisions: &[Option<Precision>], with: &[String], columns: Vec<Column>) -> Result<Self> {
+    pub(super) fn new(
+        manifest: &Manifest,
+        precisions: &[Option<Precision>],
+        with: &[String],
+        columns: Vec<Column>,
+    ) -> Result<Self> {
         let names = ["id"].into_iter().chain(manifest.columns.iter().chain(with).map(String::as_str));
         if names.clone().count() + manifest.decimals.len() != columns.len() {
             return Err(damaged("its columns are not those of its manifest"));

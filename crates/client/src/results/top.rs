@@ -68,7 +68,11 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
     let mut best: BinaryHeap<Candidate> = BinaryHeap::new();
     let mut schema = None;
     while let Some((shard, rows)) = shards.try_next().await? {
-        let found: Vec<_> = rows.values.iter().map(|value| (value.column.kind(), value.holds_keys, value.precision)).collect();
+        let found: Vec<_> = rows
+            .values
+            .iter()
+            .map(|value| (value.column.kind(), value.holds_keys, value.precision))
+            .collect();
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
         }
@@ -87,10 +91,11 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
     }
 
     let best = best.into_sorted_vec();
-    let values = schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys, precision))| {
-        let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
-        ResultColumn { column, holds_keys, precision }
-    });
+    let values =
+        schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys, precision))| {
+            let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
+            ResultColumn { column, holds_keys, precision }
+        });
     let values = Vec::from_iter(values);
     let precisions = Vec::from_iter(values.iter().map(|it| it.precision));
     let mut lookup = IdLookup::new(manifest, fetch);

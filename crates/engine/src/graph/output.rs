@@ -122,7 +122,8 @@ impl Graph {
     async fn share_failure(&mut self, failure: Option<String>) -> Result<Option<String>> {
         let rank = self.engine.context.layout.numbering.rank() as u64;
         let length = failure.as_ref().map(|reason| reason.len() as u64);
-        let Min(first) = self.merge_nodes(length.map_or(Min::NOTHING, |length| Min(rank << 32 | length))).await?;
+        let Min(first) =
+            self.merge_nodes(length.map_or(Min::NOTHING, |length| Min(rank << 32 | length))).await?;
         if Min(first) == Min::<u64>::NOTHING {
             return Ok(None);
         }

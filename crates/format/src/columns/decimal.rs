@@ -158,7 +158,9 @@ pub fn paired<T>(
 pub fn merged_fields(fields: &[Field]) -> Vec<Field> {
     let merged = |(field, (), digits): (&Field, (), Option<()>)| match digits.and(field.precision) {
         Some(precision) => Field { precision: Some(precision), ..Field::new(&field.name, Kind::Text) },
-        None if field.kind == Kind::Text => Field { precision: field.precision, ..Field::new(&field.name, Kind::Text) },
+        None if field.kind == Kind::Text => {
+            Field { precision: field.precision, ..Field::new(&field.name, Kind::Text) }
+        }
         None => Field::new(&field.name, field.kind),
     };
     paired(fields, std::iter::repeat(())).map(merged).collect()

@@ -129,7 +129,9 @@ impl PartColumn {
     pub fn of_cells(numbers: Numbers, cells: &[Cell]) -> Option<Self> {
         let units = || cells.iter().filter_map(|&cell| Units(cell).get());
         let values = match numbers {
-            Numbers::Floats | Numbers::Singles => Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect()),
+            Numbers::Floats | Numbers::Singles => {
+                Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect())
+            }
             Numbers::Booleans => Values::Booleans(units().map(|it| it != 0).collect()),
             Numbers::Integers => Values::Integers(units().map(|it| it as i64).collect()),
             Numbers::Decimals(precision) => Values::Decimals(precision, units().collect()),
@@ -137,7 +139,8 @@ impl PartColumn {
             Numbers::Timestamps => Values::Timestamps(units().map(|it| it as i64).collect()),
         };
         let [null, overflow] = numbers.null_and_overflow();
-        (!cells.contains(&overflow)).then(|| Self { present: Some(Bitmap::matching(cells, |cell| cell != null)), values })
+        (!cells.contains(&overflow))
+            .then(|| Self { present: Some(Bitmap::matching(cells, |cell| cell != null)), values })
     }
 
     fn widen(self) -> ResultColumn {
@@ -195,7 +198,10 @@ impl PartColumn {
                 out.extend(precision);
                 // The sign goes last, so that a small negative number has no high bits either.
                 for shift in [0, 64] {
-                    put_halves(out, &Vec::from_iter(units.iter().map(|it| ((it << 1 ^ it >> 127) >> shift) as i64)));
+                    put_halves(
+                        out,
+                        &Vec::from_iter(units.iter().map(|it| ((it << 1 ^ it >> 127) >> shift) as i64)),
+                    );
                 }
             }
         }
@@ -226,7 +232,10 @@ fn read_decimals(reader: &mut Reader, count: usize) -> Result<Values, Malformed>
     ensure((scale.max(1)..=decimal::MOST_DIGITS as u8).contains(&digits), "a decimal has no such precision")?;
     let words = read_halves(reader, count)?.into_iter().zip(read_halves(reader, count)?);
     let signs_last = words.map(|(low, high)| u128::from(high as u64) << 64 | u128::from(low as u64));
-    Ok(Values::Decimals([digits, scale], signs_last.map(|it| (it >> 1) as i128 ^ -((it & 1) as i128)).collect()))
+    Ok(Values::Decimals(
+        [digits, scale],
+        signs_last.map(|it| (it >> 1) as i128 ^ -((it & 1) as i128)).collect(),
+    ))
 }
 
 /// The high halves of counts are mostly zero, as are the low halves of whole floats, and then pack into almost nothing.

@@ -204,11 +204,6 @@ impl Measured {
         let mut words = |width: usize| {
             bytes.split_off(..width * vertices * size_of::<u64>()).map(bytemuck::pod_collect_to_vec)
         };
-        Some(Self {
-            types,
-            numbers,
-            widths: [own, other],
-            words: [words(own)?, words(other)?],
-        })
+        Some(Self { types, numbers, widths: [own, other], words: [words(own)?, words(other)?] })
     }
 }

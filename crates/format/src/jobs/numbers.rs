@@ -118,7 +118,9 @@ impl Numbers {
     /// The position of the first of the values in some `words` that is NULL, negative or not finite.
     pub fn first_bad_weight(self, words: &[u64]) -> Option<usize> {
         match self {
-            Self::Floats | Self::Singles => words.iter().position(|&it| !(0.0..f64::INFINITY).contains(&f64::from_bits(it))),
+            Self::Floats | Self::Singles => {
+                words.iter().position(|&it| !(0.0..f64::INFINITY).contains(&f64::from_bits(it)))
+            }
             _ => words.as_chunks().0.iter().position(|&it| Units(it).get().is_none_or(|units| units < 0)),
         }
     }
@@ -137,7 +139,15 @@ impl Numbers {
 
     pub(super) fn from_bytes([code, digits, scale]: [u8; 3]) -> Option<Self> {
         let decimals = Self::Decimals([digits, scale]);
-        let all = [Self::Floats, Self::Booleans, Self::Integers, decimals, Self::Dates, Self::Timestamps, Self::Singles];
+        let all = [
+            Self::Floats,
+            Self::Booleans,
+            Self::Integers,
+            decimals,
+            Self::Dates,
+            Self::Timestamps,
+            Self::Singles,
+        ];
         all.get(usize::from(code)).copied()
     }
 }

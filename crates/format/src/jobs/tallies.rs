@@ -64,8 +64,12 @@ impl Tallies {
     fn add_by(&mut self, fold: Fold, positions: &[u32], terms: &[u64]) {
         const AHEAD: usize = 24;
         let width = 1 + kept_words(fold);
-        for (at, (&position, term)) in positions.iter().zip(terms.chunks_exact(fold.term_words())).enumerate() {
-            phantom_runtime::prefetch(&self.recent, *positions.get(at + AHEAD).unwrap_or(&0) as usize * width);
+        for (at, (&position, term)) in positions.iter().zip(terms.chunks_exact(fold.term_words())).enumerate()
+        {
+            phantom_runtime::prefetch(
+                &self.recent,
+                *positions.get(at + AHEAD).unwrap_or(&0) as usize * width,
+            );
             let recent = &mut self.recent[position as usize * width..][..width];
             let of_term = fold.state_of(term);
             let counts = [u64::from(recent[0] as u32) - (recent[0] >> 32), of_term.is_some().into()];
@@ -167,12 +171,17 @@ mod tests {
     fn a_hubs_totals_stay_precise_and_survive_a_message() {
         let terms = [Number::of(0.1).0, Number::NULL.0, Number::of(0.3).0];
         let value = |function: crate::jobs::Function| {
-            let totals = of_a_hub(Fold::of(function.purpose(), Numbers::Floats), &terms, &[Number::of(-4.0).0]);
+            let totals =
+                of_a_hub(Fold::of(function.purpose(), Numbers::Floats), &terms, &[Number::of(-4.0).0]);
             f64::from_bits(function.of(totals, Numbers::Floats)[0])
         };
         assert_eq!([Least, Greatest].map(value), [-4.0, 0.3]);
         assert!((value(Sum) - 1_999_996.0).abs() < 1e-5, "{}", value(Sum));
-        assert!((value(Deviation) - (0.01f64 + 4.2 * 4.2 / 10_000_001.0).sqrt()).abs() < 1e-9, "{}", value(Deviation));
+        assert!(
+            (value(Deviation) - (0.01f64 + 4.2 * 4.2 / 10_000_001.0).sqrt()).abs() < 1e-9,
+            "{}",
+            value(Deviation)
+        );
     }
 
     #[test]
@@ -180,7 +189,8 @@ mod tests {
         let (numbers, vast) = (Numbers::Decimals([38, 2]), 10i128.pow(37));
         let terms = [Units::of(vast + 1).0, Units::NULL.0, Units::of(-vast).0];
         let value = |function: crate::jobs::Function| {
-            let totals = of_a_hub(Fold::of(function.purpose(), numbers), terms.as_flattened(), &Units::of(-4).0);
+            let totals =
+                of_a_hub(Fold::of(function.purpose(), numbers), terms.as_flattened(), &Units::of(-4).0);
             Units(function.of(totals, numbers)).get().unwrap()
         };
         assert_eq!([Sum, Least, Greatest].map(value), [4_999_996, -vast, vast + 1]);

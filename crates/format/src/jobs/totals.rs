@@ -82,7 +82,8 @@ impl Fold {
 
 #[inline]
 fn merge_spreads(states: [State; 2], [count, other_count]: [f64; 2]) -> State {
-    let [[mean, lost, root, _], [other_mean, other_lost, other_root, _]] = states.map(|it| it.map(f64::from_bits));
+    let [[mean, lost, root, _], [other_mean, other_lost, other_root, _]] =
+        states.map(|it| it.map(f64::from_bits));
     let gap = (other_mean - mean) + (other_lost - lost);
     let share = other_count / (count + other_count);
     let (mean, lost) = two_sum(mean, lost + gap * share);
@@ -268,9 +269,15 @@ impl Function {
     /// The type of its value, given that of its argument.
     pub fn gives(self, numbers: Numbers) -> Numbers {
         match (self, numbers) {
-            (Self::CountRows | Self::Count, _) | (Self::Sum | Self::Total, Numbers::Booleans) => Numbers::Integers,
-            (Self::Sum | Self::Total, Numbers::Decimals([_, scale])) => Numbers::Decimals([USUAL_DIGITS as u8, scale]),
-            (Self::Average | Self::Deviation, _) | (Self::Sum | Self::Total, Numbers::Singles) => Numbers::Floats,
+            (Self::CountRows | Self::Count, _) | (Self::Sum | Self::Total, Numbers::Booleans) => {
+                Numbers::Integers
+            }
+            (Self::Sum | Self::Total, Numbers::Decimals([_, scale])) => {
+                Numbers::Decimals([USUAL_DIGITS as u8, scale])
+            }
+            (Self::Average | Self::Deviation, _) | (Self::Sum | Self::Total, Numbers::Singles) => {
+                Numbers::Floats
+            }
             _ => numbers,
         }
     }
@@ -295,7 +302,8 @@ impl Function {
             Self::Count => [count, 0],
             Self::Sum | Self::Total if is_float => float(totals.float_sum()),
             Self::Sum | Self::Total => {
-                let fits = |&sum: &i128| matches!(numbers, Numbers::Decimals(_)) || i64::try_from(sum).is_ok();
+                let fits =
+                    |&sum: &i128| matches!(numbers, Numbers::Decimals(_)) || i64::try_from(sum).is_ok();
                 totals.exact_sum().to_i128().filter(fits).map_or(Units::OVERFLOWED, Units::of).0
             }
             Self::Average => float(totals.rounded_sum(numbers) / count as f64),
@@ -317,7 +325,9 @@ mod tests {
     use super::*;
 
     fn one_by_one(fold: Fold, terms: impl IntoIterator<Item = Cell>) -> Totals {
-        terms.into_iter().fold(Totals::NOTHING, |all, term| all.plus(Totals::of(fold, &term[..fold.term_words()])))
+        terms
+            .into_iter()
+            .fold(Totals::NOTHING, |all, term| all.plus(Totals::of(fold, &term[..fold.term_words()])))
     }
 
     fn float(function: Function, fold: Fold, floats: impl IntoIterator<Item = f64>) -> f64 {
@@ -339,7 +349,9 @@ mod tests {
 
     #[test]
     fn an_exact_sum_overflows_only_if_its_total_does_not_fit() {
-        for (numbers, most) in [(Numbers::Integers, i64::MAX.into()), (Numbers::Decimals([38, 2]), 10i128.pow(38) - 1)] {
+        for (numbers, most) in
+            [(Numbers::Integers, i64::MAX.into()), (Numbers::Decimals([38, 2]), 10i128.pow(38) - 1)]
+        {
             let sum = |terms: &[i128]| {
                 let totals = one_by_one(Fold::ExactSum, terms.iter().map(|&it| Units::of(it).0));
                 Units(Function::Sum.of(totals, numbers))

@@ -15,25 +15,27 @@ fn index() -> impl Strategy<Value = u32> {
     prop_oneof![0u32..8, 0u32..5000, 0..MAX_SHARD_VERTICES]
 }
 
-/// A column of one of five kinds. For the kinds from 5 on, multiples of three stand for NULL.
+/// A column of one of seven kinds. For the kinds from 7 on, multiples of three stand for NULL.
 fn column(numbers: &[i64], kind: usize) -> PartColumn {
-    let is_present = |number: i64| kind < 5 || number % 3 != 0;
+    let is_present = |number: i64| kind < 7 || number % 3 != 0;
     let values = numbers.iter().copied().filter(|&number| is_present(number));
-    let values = match kind % 5 {
+    let values = match kind % 7 {
         0 => Values::Integers(values.collect()),
         1 => Values::Counts(values.map(|value| value as u32).collect()),
         4 => Values::Doubles(values.map(|value| value as f64 / 7.0).collect()),
+        5 => Values::Booleans(values.map(|value| value > 0).collect()),
+        6 => Values::Decimals([38, 2], values.map(|value| i128::from(value) << (value & 63)).collect()),
         2 => Values::Keys(values.collect()),
         _ => Values::Reals(values.map(|value| value.max(0) as f32 / 7.0).collect()),
     };
-    PartColumn { present: (kind >= 5).then(|| Bitmap::matching(numbers, is_present)), values }
+    PartColumn { present: (kind >= 7).then(|| Bitmap::matching(numbers, is_present)), values }
 }
 
 fn part() -> impl Strategy<Value = Part> {
     let density = prop_oneof![Just(0.0), Just(0.03), Just(0.5), Just(0.995), Just(1.0)];
     let row = |density| (prop::bool::weighted(density), key());
     let rows = density.prop_flat_map(move |density| vec(row(density), 0..700));
-    (rows, vec(0..10usize, 0..4)).prop_map(|(rows, kinds)| {
+    (rows, vec(0..14usize, 0..4)).prop_map(|(rows, kinds)| {
         let numbers: Vec<_> = rows.iter().filter(|row| row.0).map(|row| row.1).collect();
         Part {
             rows: rows.iter().map(|row| row.0).collect(),
@@ -128,7 +130,7 @@ proptest! {
 
 #[test]
 fn a_column_is_shown_with_its_nulls_in_their_rows() {
-    let part = Part { rows: Bitmap::ones(4), columns: vec![column(&[3, -5, 6, 1 << 40], 5)] };
+    let part = Part { rows: Bitmap::ones(4), columns: vec![column(&[3, -5, 6, 1 << 40], 7)] };
     let (_, columns) = part.into_columns();
     let expected = [Value::Null, Value::Int(-5), Value::Null, Value::Int(1 << 40)];
     assert!(columns[0].column.iter().eq(expected));

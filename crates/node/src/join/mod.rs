@@ -215,11 +215,7 @@ fn in_turns(routes: &[Route], most: usize, affordable: usize) -> impl Iterator<I
 /// The ids of one shard's rows of a result, its wanted columns as its user sees them, and the precisions of those that are decimals.
 type Read = (Column, Vec<Column>, Vec<Option<Precision>>);
 
-async fn read(
-    shard: &ShardColumns<'_>,
-    result: &ForeignResult,
-    wanted: &[usize],
-) -> Result<Read, Fault> {
+async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]) -> Result<Read, Fault> {
     let stored = shard.result(result.output).await?;
     let mut columns = Vec::new();
     for &at in wanted {
@@ -249,7 +245,8 @@ fn line_up(
     let mut columns = vec![unwanted; wanted.last().map_or(0, |last| last + 1)];
     for (number, (&at, empty)) in wanted.iter().zip(empty).enumerate() {
         let parts = Vec::from_iter(pieces.iter().map(|piece| piece.columns[number].clone()));
-        let column = Column::concat(empty.column.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
+        let column =
+            Column::concat(empty.column.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
         columns[at] = ResultColumn { column, ..*empty };
     }
     ShardResult::new(output, Bitmap::matching(&rows, |row| row.is_some()), columns)

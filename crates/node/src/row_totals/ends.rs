@@ -24,7 +24,9 @@ pub struct Ends {
 
 impl Ends {
     pub fn new(shard: ShardId, in_graph: Bitmap, records: Vec<Arc<Measured>>, measures: &[Measure]) -> Self {
-        let tallies = |(measure, numbers): (&Measure, _)| Tallies::new(in_graph.len(), Fold::of(measure.purpose, numbers));
+        let tallies = |(measure, numbers): (&Measure, _)| {
+            Tallies::new(in_graph.len(), Fold::of(measure.purpose, numbers))
+        };
         let tallies = measures.iter().zip(types(&records, measures)).map(tallies).map(Mutex::new).collect();
         let are_all_in_graph = in_graph.count() == in_graph.len();
         Self { shard, far: None, in_graph, are_all_in_graph, records, tallies }

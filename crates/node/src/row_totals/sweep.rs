@@ -226,7 +226,9 @@ impl<'a> Sweep<'a> {
                 })
             };
             let rows = measures.iter().flat_map(|measure| &measure.rows);
-            Vec::from_iter(ends.tallies.into_iter().zip(rows).zip(types(&ends.records, measures)).map(of_measure))
+            Vec::from_iter(
+                ends.tallies.into_iter().zip(rows).zip(types(&ends.records, measures)).map(of_measure),
+            )
         };
         let shards = self.reader.node.workers.map(self.shards.into_values(), of_shard);
         (0..measures.len()).map(|at| shards.iter().map(|shard| Ok(shard[at].clone())).collect()).collect()

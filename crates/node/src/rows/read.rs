@@ -77,9 +77,7 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
                 (Reply::Sent(meanings), bulk) => {
                     let shards = routes.iter().zip(bulk.chunks(meanings.len()));
                     shards
-                        .map(|(route, encoded)| {
-                            Ok(Gathered::Shard(route.shard, decode(encoded, &meanings)?))
-                        })
+                        .map(|(route, encoded)| Ok(Gathered::Shard(route.shard, decode(encoded, &meanings)?)))
                         .collect()
                 }
             }

@@ -81,13 +81,22 @@ pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Re
     }
     let rows_of = |group: usize| groups[group].iter().map(|&v| [v; 3]).collect();
     let column = |text: &str| {
-        totals::column((graph.graph, used, Scope::Vertex), text, groups.len(), rows_of, group_of.iter().copied())
+        totals::column(
+            (graph.graph, used, Scope::Vertex),
+            text,
+            groups.len(),
+            rows_of,
+            group_of.iter().copied(),
+        )
     };
     let rows = groups.iter().flat_map(|group| if parameters.one_row { &group[..1] } else { group }).copied();
     Ok(super::answer(graph, rows, columns(&parameters.values, column)?))
 }
 
-fn columns(values: &BTreeMap<String, String>, column: impl Fn(&str) -> Result<Values>) -> Result<Vec<(String, Values)>> {
+fn columns(
+    values: &BTreeMap<String, String>,
+    column: impl Fn(&str) -> Result<Values>,
+) -> Result<Vec<(String, Values)>> {
     ensure!((1..=32).contains(&values.len()) && !values.contains_key("id"), "`values` has the wrong names");
     values.iter().map(|(name, text)| Ok((name.clone(), column(text)?))).collect()
 }

@@ -28,7 +28,8 @@ pub fn column(
     group_of: impl Iterator<Item = Option<usize>>,
 ) -> Result<Values> {
     let (outline, calls) = Outline::of(graph, used, text, scope)?;
-    let of_call = |call: &Call| (0..groups).into_par_iter().map(|group| apply(call, rows_of(group))).collect();
+    let of_call =
+        |call: &Call| (0..groups).into_par_iter().map(|group| apply(call, rows_of(group))).collect();
     let mut estimates: Vec<Vec<Estimate>> = calls.iter().map(of_call).collect::<Result<_>>()?;
     let totals: Vec<Option<Total>> = match outline.is_a_call() {
         true => estimates.remove(0).into_iter().map(|it| total(it).ok()).collect(),
@@ -42,16 +43,26 @@ pub fn column(
 }
 
 /// An expression's value in each group, unless it overflows. Its error is what the errors of its calls can do to it, one at a time.
-fn calculate(graph: &Graph, outline: &Outline, calls: &[Call], estimates: &[Vec<Estimate>]) -> Result<Vec<Option<Total>>> {
+fn calculate(
+    graph: &Graph,
+    outline: &Outline,
+    calls: &[Call],
+    estimates: &[Vec<Estimate>],
+) -> Result<Vec<Option<Total>>> {
     let evaluate = |moved: usize, sign: f64| -> Result<Vec<Value>> {
         let mut columns = Used::default();
         for (number, (call, estimates)) in calls.iter().zip(estimates).enumerate() {
             let value = |(value, error): &Estimate| match value {
-                Value::Float(float) if number == moved && error.is_finite() => Value::Float(float + sign * error),
+                Value::Float(float) if number == moved && error.is_finite() => {
+                    Value::Float(float + sign * error)
+                }
                 value => value.clone(),
             };
             // One more value gives the column its type, even if all others are NULL.
-            columns.0.insert(Outline::name_of(number), estimates.iter().map(value).chain([example(call)?]).collect());
+            columns.0.insert(
+                Outline::name_of(number),
+                estimates.iter().map(value).chain([example(call)?]).collect(),
+            );
         }
         let expression = outline.over(graph, &columns)?;
         (0..estimates[0].len()).map(|group| expression.value([group; 3])).collect()
@@ -62,12 +73,16 @@ fn calculate(graph: &Graph, outline: &Outline, calls: &[Call], estimates: &[Vec<
     for (call, sign) in (0..calls.len()).filter(is_rounded).cartesian_product([-1.0, 1.0]) {
         for ((error, value), moved) in errors.iter_mut().zip(&values).zip(evaluate(call, sign)?) {
             *error = match (value, &moved) {
-                (Value::Float(value), Value::Float(moved)) => error.map(|it| it + (value - moved).abs().max(0.0)),
+                (Value::Float(value), Value::Float(moved)) => {
+                    error.map(|it| it + (value - moved).abs().max(0.0))
+                }
                 _ => error.filter(|_| *value == moved),
             };
         }
     }
-    let settle = |(value, error): (Value, Option<f64>)| error.map_or(Some(Total::Open), |error| total((value, error)).ok());
+    let settle = |(value, error): (Value, Option<f64>)| {
+        error.map_or(Some(Total::Open), |error| total((value, error)).ok())
+    };
     Ok(values.into_iter().zip(errors).map(settle).collect())
 }
 

@@ -38,7 +38,12 @@ pub(super) fn parse<'g>(
     parse_tokens(graph, used, tokens::split(text)?, scope)
 }
 
-pub(super) fn parse_tokens<'g>(graph: &'g Graph, used: &'g Used, tokens: Vec<Token>, scope: Scope) -> Result<Expression<'g>> {
+pub(super) fn parse_tokens<'g>(
+    graph: &'g Graph,
+    used: &'g Used,
+    tokens: Vec<Token>,
+    scope: Scope,
+) -> Result<Expression<'g>> {
     let tokens = tokens.into_iter().peekable();
     let mut parser = Parser { graph, used, scope, tokens, depth: 0 };
     let expression = parser.disjunction()?;

@@ -20,7 +20,12 @@ pub(crate) struct Call<'g> {
 pub(crate) struct Outline(Vec<Token>);
 
 impl Outline {
-    pub fn of<'g>(graph: &'g Graph, used: &'g Used, text: &str, scope: Scope) -> Result<(Self, Vec<Call<'g>>)> {
+    pub fn of<'g>(
+        graph: &'g Graph,
+        used: &'g Used,
+        text: &str,
+        scope: Scope,
+    ) -> Result<(Self, Vec<Call<'g>>)> {
         let tokens = tokens::split(text)?;
         let parse = |tokens: &[Token]| parse::parse_tokens(graph, used, tokens.to_vec(), scope);
         let mut unread = &tokens[..];
@@ -76,7 +81,8 @@ fn parenthesised<'t>(unread: &mut &'t [Token]) -> Result<&'t [Token]> {
         depth += i32::from(is(token, "(")) - i32::from(is(token, ")"));
         depth <= 0
     };
-    let end = unread.iter().position(closes).filter(|&end| end > 0).context("expected a pair of parentheses")?;
+    let end =
+        unread.iter().position(closes).filter(|&end| end > 0).context("expected a pair of parentheses")?;
     let inside = &unread[1..end];
     *unread = &unread[end + 1..];
     Ok(inside)

@@ -66,7 +66,9 @@ fn check(expected: &Expected, job: &Job, rows: &Rows) -> Result<()> {
                 Cell::Count(count) => integers.push(*count as i64),
                 Cell::Label(id) => integers.push(int(id)),
                 Cell::Real(real) => reals.push(*real),
-                Cell::Null | Cell::Time(_) | Cell::Bool(_) | Cell::Decimal(_) => unreachable!("no answer here has one"),
+                Cell::Null | Cell::Time(_) | Cell::Bool(_) | Cell::Decimal(_) => {
+                    unreachable!("no answer here has one")
+                }
             }
         }
         let ids = Column::ints(part.iter().map(|row| row.0).collect());

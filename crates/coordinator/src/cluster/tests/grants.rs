@@ -76,6 +76,9 @@ fn a_closed_column_is_found_in_any_field_and_under_any_spelling() {
         json!({"stop_where": "\"net worth\" > 1"}),
         json!({"by": "net worth"}),
         json!({"values": {"a": "sum(other . tax)"}}),
+        json!({"values": {"a": "count(*) FILTER (WHERE other.tax)"}}),
+        json!({"values": {"a": "count(*)filter(where(self.tax)>1)"}}),
+        json!({"values": {"a": "count(*) / stddev(CASE WHEN 1 THEN tax END)"}}),
         json!({"values": {"a": "sum(\"self.tax\")"}}),
         json!({"a_later_field": [{"deep": "abs(count)"}]}),
     ] {
