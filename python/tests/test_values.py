@@ -133,7 +133,7 @@ def test_random_values_are_those_of_duckdb(
     ends = ["self.", "other."]
     # Each has a job, the prefixes of its columns, and the query for its values.
     around = "SELECT id, [listed] FROM v, LATERAL (SELECT [values] FROM (%s) e %s WHERE src = v.id) totals"
-    cases = [
+    cases: list[tuple[dict[str, Any], list[str], str]] = [
         ({"direction": "out"}, ["«e.»"], around % ("FROM e", both_ends)),
         ({"direction": "in"}, ["«e.»", *ends], around % (back, both_ends)),
         ({"direction": "both"}, ["«e.»", "other."], around % (f"FROM e UNION ALL {back}", both_ends)),
