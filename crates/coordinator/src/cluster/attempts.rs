@@ -31,7 +31,6 @@ impl Cluster {
                 self.start_export(&export, &assignment, writers, memory)
             }
             Decision::DropLayout(id) => {
-                self.forfeit_if_outgrown(id);
                 self.runs.drop_layouts_where(|layout| layout.id == id, self.members.roster(), &mut self.cx);
             }
             Decision::VacateLayout(id) => self.vacate_layout(id),

@@ -7,7 +7,7 @@ use phantom_protocol::RunId;
 use tracing::warn;
 
 use super::{Cluster, REVIEW};
-use crate::ids::{LayoutId, NodeId};
+use crate::ids::NodeId;
 use crate::membership::{Need, Stake};
 use crate::runs::{Attempt, Work};
 use crate::scheduler::{Measurements, Shape};
@@ -16,6 +16,8 @@ use crate::scheduler::{Measurements, Shape};
 const HEAVY_BATCH: u64 = 1_000_000_000;
 /// Work that a change of the ring has stopped runs again within this time.
 const RESTART: Duration = Duration::from_secs(10);
+/// Less work than this is quicker to wait out than to save.
+const WORTH_SAVING: Duration = Duration::from_secs(5);
 
 impl Cluster {
     /// An idle link or disk raises no suspicion, and it is cheapest to find a slow one before work depends on it.
@@ -88,13 +90,21 @@ impl Cluster {
         let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
         let stakes = slow.map(|&node| (node, self.stake_in(node))).collect();
         self.members.weigh_shunning(&stakes);
+        self.save_ahead_of_shunning();
     }
 
-    /// A shunned node that returns has the layouts replaced that were built without it. That is a part of what shunning costs.
-    pub(super) fn forfeit_if_outgrown(&mut self, id: LayoutId) {
-        let layout = self.runs.layout(id);
-        if layout.group.spans_ring() && layout.group.ring_size() < self.members.ring().nodes().len() {
-            self.members.note_forfeit(layout.building);
+    /// Has the passes of a node that has turned slow save, so that it can be shunned sooner. That is no use to work of which
+    /// less is unsaved than its layouts take.
+    fn save_ahead_of_shunning(&mut self) {
+        for node in self.members.take_new_laggards() {
+            let stake = self.stake_in(node);
+            let passes = self.view().computing_passes().filter(|(pass, attempt)| {
+                attempt.group.overlaps(&[node]) && pass.record.options.checkpoint_every.is_none()
+            });
+            let passes = Vec::from_iter(passes.map(|(pass, _)| pass.record.id));
+            if stake.unsaved > stake.rebuilding.max(WORTH_SAVING) {
+                passes.into_iter().for_each(|id| self.ask_for_checkpoint(id));
+            }
         }
     }
 
@@ -117,7 +127,8 @@ impl Cluster {
                     let seconds = Measurements::default().seconds_to_form(shape);
                     let last_time =
                         attempt.layout().map_or(Duration::ZERO, |id| self.runs.layout(id).building);
-                    stake.rebuilding = stake.rebuilding.max(Duration::from_secs_f64(seconds)).max(last_time);
+                    let building = Duration::from_secs_f64(seconds).max(last_time);
+                    stake.rebuilding = stake.rebuilding.max(2 * building);
                 }
                 // It would be rerouted, and begin again to store what it has computed.
                 Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {

@@ -15,15 +15,11 @@ use phantom_transport::Address;
 use tracing::{info, warn};
 
 use super::Membership;
-use super::health::Peer;
+use super::health::{ONE_IN, Peer};
 use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 
-/// At most one node in this many is shunned.
-const ONE_IN: usize = 3;
-/// So much of the price is paid without waiting.
-const LITTLE_WORK: Duration = Duration::from_secs(20);
 /// Of so many seconds that pass, one that was thrown away is forgotten, so that a cluster which is never idle still shuns.
 const SECONDS_TO_FORGET_ONE: u32 = 10;
 
@@ -34,7 +30,7 @@ pub struct Stake {
     pub runs: BTreeSet<RunId>,
     /// For how long they have worked without saving.
     pub unsaved: Duration,
-    /// How long it takes to build their layouts again.
+    /// How long it takes to build their layouts without the node, and again when it returns.
     pub rebuilding: Duration,
 }
 
@@ -100,10 +96,8 @@ impl Membership {
     pub fn weigh_shunning(&mut self, stakes: &BTreeMap<NodeId, Stake>) {
         let mut doomed = BTreeSet::<RunId>::new();
         for (&node, stake) in stakes {
-            let lost = self.health.toll(node).map_or(Duration::ZERO, |toll| toll.lost);
-            // What was spent in waiting need not be spent again.
-            let price = stake.unsaved.saturating_sub(lost) + stake.rebuilding + self.patience_with_slow_nodes;
-            if lost + LITTLE_WORK >= price {
+            let toll = self.health.toll(node).filter(|toll| toll.holds_back);
+            if toll.is_some_and(|toll| toll.lost >= self.price(stake, toll.lost)) {
                 doomed.extend(&stake.runs);
             }
         }
@@ -111,15 +105,29 @@ impl Membership {
         for (node, toll) in self.health.tolls_mut() {
             // It costs nothing more to shun a node whose work is stopped anyway.
             let stake = stakes.get(&node).unwrap_or(&nothing);
-            toll.forfeit = stake.runs.is_subset(&doomed).then(|| stake.unsaved + stake.rebuilding);
+            let is_worth_it = toll.holds_back && stake.runs.is_subset(&doomed);
+            toll.forfeit = is_worth_it.then(|| stake.unsaved + stake.rebuilding);
             if stake.runs.is_empty() {
                 toll.lost = Duration::ZERO;
             }
         }
     }
 
+    /// What it costs to give up a node for which the work has already `waited`. That time need not be spent again.
+    fn price(&self, stake: &Stake, waited: Duration) -> Duration {
+        stake.unsaved.saturating_sub(waited) + stake.rebuilding + self.patience_with_slow_nodes
+    }
+
+    /// The slow nodes that have begun to hold work back since this was last asked.
+    pub fn take_new_laggards(&mut self) -> Vec<NodeId> {
+        let laggards = self.health.tolls_mut().filter(|(_, toll)| toll.holds_back && !toll.lost.is_zero());
+        laggards
+            .filter_map(|(node, toll)| (!std::mem::replace(&mut toll.is_announced, true)).then_some(node))
+            .collect()
+    }
+
     /// Adds to the time that shunning has thrown away.
-    pub fn note_forfeit(&mut self, forfeit: Duration) {
+    fn note_forfeit(&mut self, forfeit: Duration) {
         self.patience_with_slow_nodes += forfeit;
     }
 

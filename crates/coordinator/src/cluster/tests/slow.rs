@@ -29,6 +29,12 @@ fn a_pass_resumes_without_a_slow_node_which_works_again_once_it_has_recovered() 
     rig.checkpoint(3, 0..4);
     rig.slow_down(1);
     assert_eq!(rig.slow_nodes(), [1]);
+    assert_eq!(
+        rig.members_of_pass(),
+        [0, 1, 2, 3],
+        "it has yet to cost as much as the work since the checkpoint"
+    );
+    rig.wait(4);
     assert_eq!(rig.members_of_pass(), [0, 2, 3]);
     assert_eq!(rig.job(1).resumed_from, [3]);
     for route in rig.pass().1.values().flat_map(|pass| &pass.routes) {
@@ -42,6 +48,64 @@ fn a_pass_resumes_without_a_slow_node_which_works_again_once_it_has_recovered() 
     assert!(rig.slow_nodes().is_empty());
     rig.submit(vec![lone(1, "a")]);
     assert_eq!(rig.members_of_pass(), [0, 1, 2, 3]);
+}
+
+#[test]
+fn young_work_is_not_thrown_away_for_a_node_that_has_cost_it_nothing_yet() {
+    for is_a_load in [true, false] {
+        let mut rig = Rig::new(8, None);
+        rig.loads_hang = true;
+        match is_a_load {
+            true => rig.begin(&load_request("k", "h", 1000, None)).unwrap(),
+            false => _ = rig.submit_to("g", vec![lone(0, "a")], 1),
+        }
+        let first = rig.cluster.runs.attempts().next().unwrap().run;
+        rig.wait(12);
+        rig.slow_down(3);
+        assert_eq!(rig.slow_nodes(), [3]);
+        rig.cores[3] = 8;
+        rig.wait(30);
+        assert!(rig.cluster.runs.get(first).is_some());
+    }
+}
+
+#[test]
+fn a_verdict_that_the_latest_measurement_contradicts_shuns_nobody_even_for_free() {
+    let mut rig = Rig::new(8, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.wait(60);
+    rig.slow_down(3);
+    rig.cores[3] = 8;
+    rig.wait(3);
+    rig.finish();
+    rig.wait(2);
+    assert_eq!(rig.slow_nodes(), [3]);
+    assert!(!rig.cluster.members.shuns_nodes());
+}
+
+#[test]
+fn a_slow_node_is_not_shunned_while_the_next_slowest_is_hardly_faster() {
+    for (next_slowest, is_shunned) in [(5, false), (12, true)] {
+        let mut rig = Rig::new(12, None);
+        rig.cores.fill(16);
+        (rig.cores[3], rig.cores[7]) = (4, next_slowest);
+        rig.wait(10);
+        assert_eq!(rig.slow_nodes(), [3]);
+        assert_eq!(rig.cluster.members.shuns_nodes(), is_shunned);
+    }
+}
+
+#[test]
+fn a_node_that_turns_slow_has_its_passes_save_once_and_is_then_soon_shunned() {
+    let mut rig = Rig::new(8, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.wait(200);
+    rig.slow_down(3);
+    assert_eq!(rig.asked_to_save, [rig.pass().0]);
+    rig.checkpoint(9, 0..8);
+    rig.wait(5);
+    assert!(!rig.members_of_pass().contains(&3));
+    assert_eq!((rig.job(1).resumed_from, rig.asked_to_save.len()), (vec![9], 1));
 }
 
 #[test]
@@ -164,10 +228,10 @@ fn a_long_load_and_a_long_pass_outlast_machines_that_are_each_slow_for_a_moment(
         rig.wait(140);
         assert_eq!(runs(&rig), first);
 
-        // One that stays at an eighth of the speed has cost more than the work that is unsaved after 4/3 of those 450 s,
-        // less what is paid at once. It is left out then, and interrupts nothing when it returns.
+        // One that stays at an eighth of the speed has cost more than the work that is unsaved after 4/3 of those 450 s.
+        // It is left out then, and interrupts nothing when it returns.
         rig.slow_down(1);
-        rig.wait(565);
+        rig.wait(590);
         assert_eq!(runs(&rig), first);
         rig.wait(25);
         let second = runs(&rig);
@@ -278,7 +342,7 @@ fn work_ends_although_a_machine_all_but_stops_whenever_it_is_nearly_done() {
 fn a_machine_that_stays_slow_costs_little_more_than_twice_what_shunning_it_at_once_would() {
     for (is_a_load, slow_from) in [(true, 10), (true, 200), (false, 10), (false, 60)] {
         let weather = |second, cores: &mut [usize]| cores[5] = if second < slow_from { 8 } else { 1 };
-        let limit = 400 + if slow_from < 20 { slow_from + 5 } else { slow_from * 7 / 3 };
+        let limit = 400 + slow_from * 7 / 3 + if slow_from < 20 { 10 } else { 0 };
         assert!(seconds_to_end(is_a_load, 8 * 400, limit, weather) < limit, "{slow_from}");
     }
 }

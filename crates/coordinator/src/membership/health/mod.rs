@@ -17,6 +17,7 @@ use std::time::Duration;
 use phantom_protocol::{Measurement, Resource, Speed, Vitals};
 use phantom_transport::Address;
 
+pub use self::toll::ONE_IN;
 use self::toll::Toll;
 pub use self::verdict::Finding;
 use self::watch::Watch;

@@ -7,14 +7,22 @@ use std::time::Duration;
 
 use phantom_protocol::Resource;
 
+use super::verdict::MARGIN;
 use super::{Finding, Health, Peer, throughput, used_by_neighbours};
 use crate::ids::NodeId;
+
+/// At most one node in this many is shunned.
+pub const ONE_IN: usize = 3;
 
 /// The account of one node, for as long as it is slow.
 #[derive(Default)]
 pub struct Toll {
     /// How much sooner work on it would have come as far without it.
     pub lost: Duration,
+    /// Whether its latest measurement is still clearly under the pace that the others would have without it.
+    pub holds_back: bool,
+    /// Whether its passes have been told that they may be stopped.
+    pub is_announced: bool,
     /// If it is worth shunning, for how long the work has run that this throws away.
     pub forfeit: Option<Duration>,
 }
@@ -37,20 +45,27 @@ impl Health {
             let Some(finding) = self.finding(peer.id) else { continue };
             let pace = *paces[finding.resource as usize]
                 .get_or_insert_with(|| self.pace_of_the_rest(peers, finding.resource, now));
-            let share = self.share_lost(peers, peer, finding, pace.min(finding.typical), now);
+            let pace = pace.min(finding.typical);
+            let share = self.share_lost(peers, peer, finding, pace, now);
             let charged = |toll: Toll| Toll { lost: toll.lost + elapsed.mul_f64(share), ..toll };
-            self.tolls.insert(peer.id, earlier.remove(&peer.id).map(charged).unwrap_or_default());
+            let mut toll = earlier.remove(&peer.id).map(charged).unwrap_or_default();
+            let latest = self.watches[finding.resource as usize].latest_speed(peer.id);
+            toll.holds_back = latest.unwrap_or(finding.speed) * MARGIN <= pace;
+            self.tolls.insert(peer.id, toll);
         }
     }
 
-    /// The speed of the slowest node that counts as well.
+    /// The speed of the slowest node that would be left if as many slow ones were shunned as may be.
     fn pace_of_the_rest(&self, peers: &[Peer], resource: Resource, now: Duration) -> f64 {
-        let well = peers.iter().filter(|peer| self.finding(peer.id).is_none());
-        let measured =
-            well.clone().filter_map(|peer| self.watches[resource as usize].recent_speed(peer.id, now));
-        let cores = well.filter_map(|peer| Some(self.activity.get(&peer.id)?.vitals.cores as f64));
-        measured
-            .chain(cores.filter(|&cores| resource == Resource::Processor && cores > 0.0))
+        let recent_speed = |peer: &Peer| self.watches[resource as usize].recent_speed(peer.id, now);
+        let (well, slow): (Vec<_>, Vec<_>) = peers.iter().partition(|peer| self.finding(peer.id).is_none());
+        let mut slow = Vec::from_iter(slow.into_iter().filter_map(recent_speed));
+        slow.sort_by(f64::total_cmp);
+        let cores = well.iter().filter_map(|peer| Some(self.activity.get(&peer.id)?.vitals.cores as f64));
+        cores
+            .filter(|&cores| resource == Resource::Processor && cores > 0.0)
+            .chain(well.iter().copied().filter_map(recent_speed))
+            .chain(slow.get(peers.len() / ONE_IN).copied())
             .fold(f64::INFINITY, f64::min)
     }
 

@@ -132,6 +132,11 @@ impl Watch {
         Some(speeds[speeds.len() / 2])
     }
 
+    /// The most that a node could have done when it was last measured.
+    pub fn latest_speed(&self, node: NodeId) -> Option<f64> {
+        self.cases.get(&node)?.readings.front().map(|&(_, speed)| speed)
+    }
+
     /// The highest of the recent typical speeds, which is the one least lowered by load.
     pub fn best_typical_speed(&self) -> Option<f64> {
         self.typical_speeds.iter().copied().reduce(f64::max)
