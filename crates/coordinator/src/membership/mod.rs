@@ -215,7 +215,7 @@ impl Membership {
             );
         }
         if hello.is_disk_hung && !self.may_sit_out(hello) {
-            return Some(hung::DISK_HANGS.into());
+            return Some(node::DISK_HANGS.into());
         }
         // The nodes of a machine that is being given a new label are known.
         let Some(known) = self.roster.named(&process.id) else { return self.roster.clash_of_racks(process) };

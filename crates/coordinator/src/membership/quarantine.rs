@@ -3,11 +3,13 @@
 //!
 //! If the ring has one rack, the quarantined nodes of the others take copies, and still no work. Their faults then cost
 //! only some storing. After a *refusal*, which is any failure to take a copy, such a node rests. The rest doubles with each
-//! refusal of the same work and ends with that work's next commit, so all work gets the time that it needs to store.
+//! refusal of the same work and ends with that work's next commit, so all work gets the time that it needs to store. A rest
+//! excuses no commit: each tries the node again first.
 //!
 //! Work that would fail for want of a quarantined node's memory *recalls* it to the ring, once.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use phantom_api::JobId;
 
@@ -30,6 +32,17 @@ pub enum Need {
 impl Membership {
     pub fn note_refused_copy(&mut self, node: NodeId) {
         self.roster.node_mut(node).refused_copy_at = Some(self.now);
+        self.has_news = true;
+    }
+
+    /// If the storing ring has one rack only because the nodes of the others rest, those nodes, each with when it last refused.
+    pub fn resting_racks(&self) -> Vec<(NodeId, Duration)> {
+        let resting = self.adding_a_rack_to(self.storing_ring.nodes(), self.roster.fit());
+        resting.filter_map(|(id, node)| Some((id, node.refused_copy_at?))).collect()
+    }
+
+    pub fn end_rest(&mut self, node: NodeId) {
+        self.roster.node_mut(node).refused_copy_at = None;
         self.has_news = true;
     }
 
