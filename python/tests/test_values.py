@@ -273,6 +273,7 @@ def test_a_value_of_the_wrong_type_fails_with_its_name(cluster: phantom.Cluster,
         ("max(town)", "a number, a boolean or a time"),
         ("sum(day)", "a number or a boolean"),
         ("sum(money) / n", "`n` must be inside an aggregate"),
+        ("sum(max(n))", "`max` cannot stand here"),
         ("last(money)", "`last`"),
     ]:
         with pytest.raises(phantom.JobFailed, match=clue):

@@ -33,6 +33,9 @@ const FUNCTIONS: [(&str, Function); 7] = [
 
 const NEEDS_A_CALL: &str = "count(*), or count, sum, avg, min, max or stddev of an expression";
 
+/// A scheduler parses a queued job's values again and again, so what is more than skimmed is short.
+const LONGEST_REST: usize = 2_000;
+
 /// So many rows are evaluated together.
 const ROWS_AT_ONCE: usize = 8192;
 
@@ -59,31 +62,49 @@ impl Calculation {
     /// Parses all of a value but the arguments of its calls.
     pub fn parse(text: &str) -> Result<Self, Error> {
         let mut calls = Vec::new();
-        let mut rest = String::new();
+        // The text before each call, and then that after the last.
+        let mut between = Vec::new();
+        let mut written = Vec::new();
         let mut uncopied = text;
+        let mut in_calls = 0;
         let mut tokens = Tokens::new(text)?;
-        while *tokens.peek() != Token::End {
+        loop {
             let start = tokens.rest();
+            if before(text, start).len() - in_calls > LONGEST_REST {
+                return Err(Error(format!("it has more than {LONGEST_REST} bytes outside its aggregates")));
+            }
             let Some(function) = function_at(&tokens)? else {
-                tokens.advance()?;
-                continue;
+                match tokens.advance()? {
+                    Token::End => break,
+                    _ => continue,
+                }
             };
             if calls.len() == Self::MOST_CALLS {
                 return Err(Error(format!("it has more than {} aggregates", Self::MOST_CALLS)));
             }
             let call = read_call(function, &mut tokens)?;
-            let written = before(start, tokens.rest());
-            // It is as long as the call, so that a message about the rest counts the user's own characters.
-            let stand_in = format!("\"\0{}\"", calls.len());
-            rest.extend([before(uncopied, start), &stand_in]);
-            rest.extend(written.chars().skip(stand_in.len()).map(|_| ' '));
+            between.push(before(uncopied, start));
             uncopied = tokens.rest();
-            calls.push((call, format!("{:.60}{}\0", written.trim_end(), "\0".repeat(calls.len()))));
+            let whole = before(start, uncopied);
+            written.push(whole);
+            in_calls += whole.len();
+            // Messages show the name of its column, but not the NULs that tell it from any other.
+            calls.push((call, format!("{:.60}{}", whole.trim_end(), "\0".repeat(1 + calls.len()))));
         }
         if calls.is_empty() {
             return Err(Error(format!("it must be {NEEDS_A_CALL}, or be computed from those")));
         }
-        let rest = parse(&(rest + uncopied))?;
+        let parse_rest = |width: fn(&str) -> usize| {
+            let stand_in = |(number, call): (usize, &&str)| {
+                let name = format!("\"\0{number}\" ");
+                name.clone() + &" ".repeat(width(call).saturating_sub(name.len()))
+            };
+            let pieces = between.iter().zip(written.iter().enumerate().map(stand_in));
+            parse(&(String::from_iter(pieces.map(|(text, call)| format!("{text}{call}"))) + uncopied))
+        };
+        // If each call's column takes the room that the call did, a message counts the user's own characters.
+        let rest = parse_rest(|_| 0)
+            .map_err(|error| parse_rest(|call| call.chars().count()).err().unwrap_or(error))?;
         let call_named = |name: &str| calls.get(name.strip_prefix('\0')?.parse::<usize>().ok()?);
         if let Some(name) = rest.columns().into_iter().find(|name| call_named(name).is_none()) {
             return Err(Error(format!("`{name:.200}` must be inside an aggregate: {NEEDS_A_CALL}")));
@@ -126,6 +147,11 @@ impl Calculation {
         }
         Ok((numbers, values))
     }
+}
+
+/// Whether a function is an aggregate one.
+pub fn is_aggregate(name: &str) -> bool {
+    FUNCTIONS.iter().any(|(known, _)| known.eq_ignore_ascii_case(name))
 }
 
 /// What a `text` has before its `end`.
@@ -187,17 +213,7 @@ fn up_to_parenthesis<'a>(tokens: &mut Tokens<'a>) -> Result<&'a str, Error> {
         return Err(tokens.expected("an expression"));
     }
     let start = tokens.rest();
-    let mut depth = 0usize;
-    while (depth > 0 || !tokens.is(")")) && *tokens.peek() != Token::End {
-        if function_at(tokens)?.is_some() {
-            return Err(Error(
-                "an aggregate cannot be inside another; compute the inner one in a job that this `uses`"
-                    .into(),
-            ));
-        }
-        depth = depth + usize::from(tokens.is("(")) - usize::from(tokens.is(")"));
-        tokens.advance()?;
-    }
+    tokens.skip_to_parenthesis()?;
     // The end of a line may be that of a comment.
     let inside = before(start, tokens.rest()).trim_end_matches(' ');
     tokens.expect(")").map(|()| inside)
@@ -227,15 +243,15 @@ mod tests {
         for (text, clue) in [
             ("sum(a) / b", "`b` must be inside an aggregate"),
             ("1", "must be count(*), or"),
-            ("sum(max(a))", "inside another"),
-            ("count(*) FILTER (WHERE count(*) > 1)", "inside another"),
+            (&format!("count(*){}", " + 1".repeat(600)), "2000 bytes"),
+            ("sum('a)", "never closed"),
             ("count(*) FILTER (a > 1)", "Expected WHERE"),
             ("last(a)", "`last`"),
             ("sum(a) OVER p", "OVER"),
             ("sum()", "Expected an expression"),
             ("sum(a", "Expected )"),
             ("median(a) + sum(a)", "unexpected median"),
-            ("sum(abc) sum(b)", "character 10"),
+            ("sum(abcdef) + * 2", "character 15"),
             (&["count(*)"; 33].join("+"), "more than 32"),
         ] {
             let error = Calculation::parse(text).err().unwrap().to_string();

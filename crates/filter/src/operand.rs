@@ -109,6 +109,11 @@ impl Operand {
                 Self::Literal(literal) => literal.with_sign(sign == "-").ok_or_else(Error::unsupported)?,
                 Self::Column(_) => return Err(Error::unsupported()),
             },
+            Token::Word(function) if tokens.is("(") && crate::calls::is_aggregate(function) => {
+                return Err(Error(format!(
+                    "the aggregate `{function}` cannot stand here; compute it in the `values` of a job that this one `uses`"
+                )));
+            }
             Token::Word(function) if tokens.is("(") => return Err(here.unexpected(function)),
             Token::Word(_) if here.is("NULL") => Literal::Null,
             Token::Word(_) if here.is("TRUE") => Literal::Bool(true),

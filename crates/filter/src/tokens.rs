@@ -78,6 +78,29 @@ impl<'a> Tokens<'a> {
         if self.eat(wanted)? { Ok(()) } else { Err(self.expected(wanted)) }
     }
 
+    /// Moves to the first `)` that closes nothing on the way, or to the end. It makes no tokens, and so is many times faster.
+    pub fn skip_to_parenthesis(&mut self) -> Result<(), Error> {
+        let mut rest = self.rest();
+        let mut depth = 0usize;
+        while let Some(at) = rest.bytes().position(|byte| b"()'\"`-/".contains(&byte)) {
+            rest = &rest[at..];
+            rest = match rest.as_bytes() {
+                [b')', ..] if depth == 0 => break,
+                [b'-', b'-', ..] | [b'/', b'*', ..] => skip_blanks(rest)?,
+                &[quote @ (b'\'' | b'"' | b'`'), ..] => match rest[1..].split_once(char::from(quote)) {
+                    Some((_, after)) => after,
+                    None => break,
+                },
+                sign => {
+                    depth = depth + usize::from(sign[0] == b'(') - usize::from(sign[0] == b')');
+                    &rest[1..]
+                }
+            };
+        }
+        self.end = self.text.len() - if rest.starts_with([')', '\'', '"', '`']) { rest.len() } else { 0 };
+        self.advance().map(drop)
+    }
+
     pub fn expected(&self, wanted: &str) -> Error {
         Error(format!("Expected {wanted} at character {}, but found {}", self.character(), self.current))
     }
