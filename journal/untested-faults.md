@@ -6,7 +6,6 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 - A restore by root into a missing folder below another user's leaves journals that this user cannot open.
 - [A replaced coordinator](bugs/replaced-coordinator-still-answers.md) answers if its nodes have restarted on other ports, and it reaches their machines while its successor cannot reach it.
-- A lost catalogue that only new machines have called answers as a new cluster, until old machines call.
 
 ## Copies
 

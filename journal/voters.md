@@ -31,7 +31,7 @@ Only the last was built. The others were rejected by argument.
 - A step **ends** once the new set's majority has the list's stamp, and so has each old set's majority. Exactly half of an old set will do once a lease's length has passed since the stamp went out.
 - A node has a **lease** from a reading of its own clock, which the leader returns after a commit, behind all earlier stamps. It is kept in memory only.
 - A new leader is **sound** once, in every set, those that have called with no stamp that it lacks weigh more than half. Blank disks do not count, and neither does the heaviest machine that has had no lease since it started.
-  Exactly half will do if one of them had a running lease when this leader took over. So will all of a set, whatever they say.
+  Exactly half will do if one of them had a running lease when this leader took over. Once all of a set have called, no machine is taken away, but [blank disks still do not count](bugs/blank-disk-completes-the-vote.md).
 
 ## Why that is safe
 

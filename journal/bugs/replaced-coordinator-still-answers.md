@@ -1,6 +1,6 @@
 # A coordinator that has been replaced still answers from its old catalogue
 
-**State:** mended, but open for a clone. **Found by** an independent attempt to break the fixes for the catalogue.
+**State:** mended. **Found by** an independent attempt to break the fixes for the catalogue.
 
 **How it shows.** The embedded catalogue's coordinator freezes, and another is started on an empty folder. When the first wakes, a token that was revoked since works there, later jobs do not exist, and its backups lack those writes.
 
@@ -16,8 +16,18 @@
 calls there. The old leader then draws that stamp, unless half of the voters are still with it, so a mere copy cannot stop the original. The second sandboxed test fails on the build before.
 An old leader that reaches the nodes' machines, but that its successor cannot reach, still sees just what it would if the nodes were stopped.
 
-**A clone.** A copy of the folder with the same machine name and path passes for a restart, so half of the voters can vouch for it by their leases while the original has the other half. Counting leases only at the same address was tried and undone:
-an independent test showed that a coordinator which restarts at a new address, with one of two machines dead, then serves nothing (P28). The nodes look the same in both cases. The test is expected to fail
-(`half_with_a_lease_cannot_vouch_for_a_clone_that_listens_elsewhere` in `cluster/tests/restores.rs`).
+**A clone.** A copy of the folder with the same machine name and path passed for a restart, so half of the voters could vouch for it by their leases while the original had the other half.
+
+| option | outcome |
+|---|---|
+| Count leases only at the same address | Tried and undone. A coordinator that restarts at a new address, with one of two machines dead, then serves nothing (P28) |
+| Count no lease with the embedded store | Safe, and the least code. But the same restart serves nothing at any address |
+| **Count them only under the same lock** | Chosen. The catalogue names its leader's pid file by boot, device and inode. Whoever holds that very lock knows that the last holder has ended |
+
+The name is written only once the voters have vouched, or a clone's second start would pass. A leader with another lock draws a stamp before any lease, or the original could be restarted and use the clone's leases.
+After a reboot leases count for nothing, which costs little, since they last 16 s. The tests are in `cluster/tests/restores.rs` and `tests/sandboxed/test_replaced_coordinator_still_answers.py`.
+
+**Tokens.** The old leader still called its successor's tokens wrong, which ends a user's command, and it answered `/readyz`. It now calls no token wrong while it is out of touch. `/readyz` fails only once a successor
+says that the voters have vouched for it. Failing it whenever touch is lost was rejected: clients then find no leader for `status` and `accept-loss` when most machines are merely off.
 
 **Attempt to break it.** An independent test tried paused, blank, old and moved coordinators, and found nothing.

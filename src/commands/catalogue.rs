@@ -26,10 +26,10 @@ pub enum Action {
     /// Go on without the machines that the leader waits for, although they may know of writes that it lacks
     ///
     /// A leader waits until enough machines have shown that its catalogue has forgotten nothing, and `status` names those that are
-    /// missing. Start them if you can. Otherwise this makes it go on with the nodes that are up. If etcd or the coordinator's folder
-    /// has gone back to an older state, the loads, batches and results that only the missing machines know of are lost. New job
-    /// ids go on from the clock, so none is used twice. Should a machine return that shows such a loss, the leader goes
-    /// on as after a restore if enough machines lack that write. See docs/etcd.md.
+    /// missing. Start them if you can. Otherwise this makes it go on with the nodes that are up, and returns once it has confirmed a
+    /// write. If etcd or the coordinator's folder has gone back to an older state, the loads, batches and results that only the missing
+    /// machines know of are lost. New job ids go on from the clock, so none is used twice. Should a machine return that shows such a
+    /// loss, the leader goes on as after a restore if enough machines lack that write. See docs/etcd.md.
     AcceptLoss,
 }
 

@@ -17,7 +17,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tracing::warn;
 
 use super::catalogue::{EtcdFlags, open_embedded, refuse_passwords};
-use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host, late_mount};
+use super::{CommonFlags, Endpoints, FAILURE_TIMEOUT, UseTls, host, late_mount, pid_file};
 use crate::credentials::{self, AUTHORITY, TOKEN};
 use crate::files::replace_durably;
 
@@ -125,7 +125,7 @@ fn parse_root(text: &str) -> Result<String, &'static str> {
 impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
-        let _claim = self.common.claim(self.store.etcd.is_empty().then_some("catalogue")).await?;
+        let claim = self.common.claim(self.store.etcd.is_empty().then_some("catalogue")).await?;
         let dir = self.common.dir.clone();
         let catalogue = self.catalogue()?.on_runtime(catalogue_runtime()?);
         let catalogue = catalogue.with_rescue(move |backup| rescue(&dir, backup));
@@ -142,6 +142,7 @@ impl Args {
             process,
             founding_wait: phantom_coordinator::founding_wait(&address, failure_timeout),
             address,
+            lock: pid_file::identity(&claim),
             algorithms,
             copies: if self.single_copy { 1 } else { 2 },
             failure_timeout,

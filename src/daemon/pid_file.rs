@@ -4,6 +4,7 @@
 
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -27,6 +28,13 @@ pub fn claim(path: &Path) -> Result<File> {
         std::thread::sleep(Duration::from_millis(20));
     }
     bail!("it is already running as process {}; stop that one first", fs::read_to_string(path)?.trim())
+}
+
+/// Names a claimed file among those of all machines. A copy has another inode, and an image of its disk another boot. Only Linux can tell.
+pub fn identity(file: &File) -> Option<String> {
+    let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok()?;
+    let metadata = file.metadata().ok()?;
+    Some(format!("{} {} {}", boot.trim(), metadata.dev(), metadata.ino()))
 }
 
 /// The living process that holds the file, if any.
@@ -53,6 +61,18 @@ pub fn is_being_killed(pid: Pid) -> bool {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_keeps_its_identity_for_the_next_holder_and_a_copy_at_its_path_has_another() -> Result<()> {
+        let folder = tempfile::tempdir()?;
+        let [path, moved] = ["pid", "moved"].map(|name| folder.path().join(name));
+        let first = identity(&claim(&path)?);
+        assert!(first.is_some() && identity(&claim(&path)?) == first);
+        fs::rename(&path, &moved)?;
+        fs::copy(&moved, &path)?;
+        assert_ne!(identity(&claim(&path)?), first);
+        Ok(())
+    }
 
     #[test]
     fn a_process_is_known_to_be_dying_from_the_moment_that_it_is_killed() -> Result<()> {

@@ -76,7 +76,7 @@ pub struct Leadership {
     acknowledgement: Notify,
     /// Whether a client may have been answered in this term. It changes only under the state's lock.
     has_answered: AtomicBool,
-    /// What [`Cluster::check_not_lost`] said after the last event. It too changes only under that lock.
+    /// What [`Self::check_not_lost`] says, as of the last event. It too changes only under that lock.
     not_lost: Mutex<Result<()>>,
     /// The stamp of the last write that [added](Self::add) something, or that this leader has inherited. It too changes only under that lock.
     last_addition: Mutex<Option<RunId>>,
@@ -204,7 +204,10 @@ impl Leadership {
         state.cluster.review_touch();
         let outcome = event(&mut state.cluster);
         let Effects { mut changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
-        *self.not_lost.lock() = state.cluster.check_not_lost();
+        *self.not_lost.lock() = match self.leader.has_shared_store() {
+            true => state.cluster.check_not_lost(),
+            false => state.cluster.history().check_not_replaced(),
+        };
         state.send(orders);
         hang_ups.iter().for_each(|session| drop(state.outboxes.remove(session)));
         if !changes.is_empty() || !after_commit.is_empty() {
@@ -371,9 +374,9 @@ impl Leadership {
     }
 
     /// Fails while clients had better look for another leader, since this one's catalogue is not that of the nodes. This does
-    /// not wait for the state. The embedded store has no other leader.
+    /// not wait for the state. With the embedded store, another leader must have said so.
     pub fn check_not_lost(&self) -> Result<()> {
-        if self.leader.has_shared_store() { self.not_lost.lock().clone() } else { Ok(()) }
+        self.not_lost.lock().clone()
     }
 
     /// See [`Cluster::check`].

@@ -95,6 +95,9 @@ pub struct Config {
     pub process: Process,
     /// Where nodes and other coordinators reach it.
     pub address: Address,
+    /// Names a lock that it holds for as long as it runs, and that no copy of its folder or disk shares. If the last leader of an
+    /// embedded catalogue had the same, that one has ended.
+    pub lock: Option<String>,
     /// The algorithms that jobs may name. They must be the same in all processes.
     pub algorithms: Registry,
     /// On how many machines everything is stored: 2, or 1 for a cluster that has only one.

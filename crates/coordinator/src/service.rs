@@ -253,10 +253,8 @@ impl Service for Coordinator {
     async fn accept_loss(&self) -> Result<()> {
         let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());
-        leadership
-            .answer(Access::Status, |cluster| cluster.once(ticket.as_ref(), Cluster::accept_loss))
-            .await?;
-        leadership.ask(|_| Ok(())).await
+        leadership.accept_loss(ticket.as_ref()).await?;
+        self.settle(ticket, Ok(())).await
     }
 
     async fn backup(&self) -> Result<bytes::Bytes> {
@@ -550,7 +548,7 @@ impl Service for Coordinator {
     async fn user_with_token(&self, hash: &str) -> Result<Option<String>> {
         // The nodes may yet give back a token that the catalogue lacks, and to call it wrong would end a command that has only to wait.
         // This is asked first, since the node that ends the doubt may be the one that shows a loss.
-        let is_list_whole = self.leadership()?.check(Access::Read);
+        let is_list_whole = self.leadership()?.check_is_current();
         match self.read_tokens(|tokens| tokens.user_with(hash).cloned()).await? {
             Some(user) => Ok(Some(user)),
             None => is_list_whole.map(|()| None),

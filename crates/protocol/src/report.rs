@@ -23,8 +23,9 @@ pub enum Hello {
     Node(NodeHello),
     /// From a standby coordinator. It sends nothing else but [`Report::Callers`], as its heartbeats.
     Standby(Process),
-    /// From a coordinator that has taken over this cluster's embedded catalogue, to the one that led it last. It says no more.
-    Successor(ClusterId),
+    /// From a coordinator that has taken over this cluster's embedded catalogue, to the one that led it last. It says only
+    /// whether the voters have vouched for it.
+    Successor(ClusterId, bool),
 }
 
 /// Who a node is, and what it has.

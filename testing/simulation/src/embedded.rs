@@ -42,7 +42,8 @@ pub(crate) fn with_embedded_store(seed: u64, machines: usize) -> Result<Client> 
     })
 }
 
-/// Checks that no job is forgotten but by a restore, no id is used twice and no revoked token works, with no operator's help.
+/// Checks that no job is forgotten but by a restore, no id is used twice and no revoked token works. The operator helps only if a
+/// machine that had half of the votes is blank.
 pub fn embedded_store_storm(seed: u64) -> Result<()> {
     let mut ledger = Ledger {
         client: with_embedded_store(seed, 2 + seed as usize % 4)?,
@@ -58,12 +59,16 @@ pub fn embedded_store_storm(seed: u64) -> Result<()> {
         let world = &mut ledger.client.world;
         let absent = world.random.random_range(0..2 * world.shape.nodes);
         // With the other of two machines away, a write would be on the coordinator's alone.
+        let mut voters = world.shape.nodes;
         if absent < world.shape.nodes && (absent == NEIGHBOUR || world.shape.nodes > 2) {
             world.kill(absent);
+            voters -= usize::from(absent != NEIGHBOUR);
         }
         ledger.write(&format!("round-{round}"))?;
-        ledger.lose_the_store()?;
+        let is_blank = ledger.lose_the_store()?;
+        ledger.client.world.operator.set_on_duty(is_blank && voters == 2);
         ledger.check()?;
+        ledger.client.world.operator.set_on_duty(false);
     }
     ledger.write("last")
 }
@@ -92,14 +97,15 @@ impl Ledger {
         Ok(())
     }
 
-    /// The coordinator's machine, or every machine, loses power. They boot in any order.
-    fn lose_the_store(&mut self) -> Result<()> {
+    /// The coordinator's machine, or every machine, loses power. They boot in any order. Says whether its disk is then blank.
+    fn lose_the_store(&mut self) -> Result<bool> {
         let world = &mut self.client.world;
         let mut hosts = Vec::from_iter(0..=world.coordinators().start);
         let struck = if world.random.random() { hosts.clone() } else { world.hosts_beside(NEIGHBOUR) };
         struck.into_iter().for_each(|host| world.cut_power(host));
         let fate = world.random.random_range(0..5);
         let image = self.images.choose(&mut world.random).filter(|_| fate < 2);
+        let is_blank = fate < 4 && image.is_none();
         let (store, disk) =
             image.map(|(store, disk)| (store.copy(), disk.after_power_loss(0))).unwrap_or_default();
         if fate < 4 {
@@ -115,7 +121,7 @@ impl Ledger {
             let pause = self.client.world.random.random_range(Duration::ZERO..2 * FAILURE_TIMEOUT);
             self.client.wait(pause)?;
         }
-        Ok(())
+        Ok(is_blank)
     }
 
     fn restore(&mut self) -> Result<()> {

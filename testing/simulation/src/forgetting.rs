@@ -59,6 +59,8 @@ fn lose_the_host(client: &mut Client) -> Result<Vec<String>> {
     go_back(&mut client.world, Memory::default());
     // The embedded store has only one coordinator.
     client.world.kill(client.world.coordinators().start + 1);
+    // One machine of two may have gone on alone.
+    client.world.operator.set_on_duty(client.world.shape.machines == 2);
     names_of_jobs(client)
 }
 

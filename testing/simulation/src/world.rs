@@ -289,6 +289,7 @@ impl World {
         let config = phantom_coordinator::Config {
             process: self.describe(endpoint.host),
             address: Endpoint::address(endpoint.host),
+            lock: Some(endpoint.host.to_string()),
             algorithms: phantom_algorithms::Registry::standard(),
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,

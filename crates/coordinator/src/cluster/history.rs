@@ -118,9 +118,9 @@ impl Cluster {
     }
 
     /// See [`History::note_successor`].
-    pub(super) fn note_successor(&mut self, cluster: ClusterId) {
+    pub(super) fn note_successor(&mut self, cluster: ClusterId, is_sound: bool) {
         if cluster == self.tables.root.cluster() {
-            self.history.note_successor(&mut self.tables.root, &mut self.cx);
+            self.history.note_successor(is_sound, &mut self.tables.root, &mut self.cx);
         }
     }
 

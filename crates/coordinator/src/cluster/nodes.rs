@@ -27,8 +27,8 @@ impl Cluster {
             Hello::Standby(process) => {
                 return self.coordinators.connect(session, process, &mut self.cx);
             }
-            Hello::Successor(cluster) => {
-                self.note_successor(cluster);
+            Hello::Successor(cluster, is_sound) => {
+                self.note_successor(cluster, is_sound);
                 return self.cx.hang_up(session);
             }
             Hello::Node(hello) => hello,

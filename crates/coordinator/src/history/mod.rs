@@ -74,12 +74,15 @@ const FEW_NODES: usize = 32;
 const RECOVERING: &str = "recovering";
 /// The name under which an embedded catalogue says on which machine and in which folder it was last led.
 const HOME: &str = "home";
+/// The name under which it has the [lock](Config::lock) of the last leader for which the nodes vouched.
+const LOCK: &str = "lock";
 
 /// What a leader's coordinator was started with.
 pub struct Setting {
     /// Where that runs.
     pub place: Voter,
     pub folder: String,
+    pub lock: Option<String>,
     /// Where nodes reach it.
     pub address: Address,
     /// On how many machines everything is stored.
@@ -93,6 +96,7 @@ impl Setting {
         Self {
             place: Voter::of(&config.process),
             folder: config.process.dir.clone(),
+            lock: config.lock.clone(),
             address: config.address.clone(),
             copies: config.copies,
             failure_timeout: config.failure_timeout,
@@ -145,10 +149,14 @@ pub struct History {
     is_shared: bool,
     /// Whether the catalogue is known to have gone back or been moved, and has not been sound since.
     is_recovering: bool,
+    /// Whether it had confirmed nothing when this leader took over.
+    is_unused: bool,
     /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
     is_founding: bool,
     /// Its [`HOME`] when this leader took over.
     last_home: Option<Bytes>,
+    /// Whether this leader holds its [`LOCK`].
+    has_last_lock: bool,
     took_over_at: Duration,
     /// When the last step began.
     stepped_at: Duration,
@@ -289,8 +297,13 @@ impl History {
             strangers: Strangers::default(),
             touch: Touch::new(contents),
             census: Census::default(),
+            has_last_lock: setting
+                .lock
+                .as_ref()
+                .is_some_and(|own| contents.get(LOCK).is_some_and(|it| it == own)),
             setting,
             is_shared: false,
+            is_unused: !is_used,
             is_founding: false,
             is_recovering: contents.contains_key(RECOVERING),
             last_home: contents.get(HOME).cloned(),
@@ -390,7 +403,7 @@ impl History {
             && !self.may_yet_hear_strangers(root, cx.now())
             && self.is_proven(testimonies)
         {
-            self.become_sound(cx);
+            self.become_sound(root, cx);
             self.bring_up_to_date(|_| true, root, cx);
         }
         if self.strangers.machines() > 0 && self.own_machines() >= self.setting.copies {
@@ -430,7 +443,7 @@ impl History {
         if self.is_unproven() {
             root.accept_loss(cx);
         }
-        self.become_sound(cx);
+        self.become_sound(root, cx);
         self.doubt = None;
         self.quorum.replace(self.set_of(voters));
         self.list_voters(root, cx);
@@ -444,7 +457,16 @@ impl History {
             && self.quorum.can_go_on_with(|node| self.turnout.is_able(node) || nodes.contains(node))
     }
 
-    fn become_sound(&mut self, cx: &mut Context) {
+    fn become_sound(&mut self, root: &mut Root, cx: &mut Context) {
+        if !self.is_shared && !std::mem::replace(&mut self.has_last_lock, true) {
+            let lock = self.setting.lock.clone();
+            cx.write(lock.map_or(Change::Delete(LOCK.into()), |lock| Change::Put(LOCK.into(), lock.into())));
+            // Whoever has this leader's lease can then show the last that it has been replaced, should that be started again.
+            if root.latest_stamp().is_some() {
+                self.census.review(root);
+                self.stamp(root, cx);
+            }
+        }
         self.standing = Standing::Sound;
         if std::mem::take(&mut self.is_recovering) {
             cx.write(Change::Delete(RECOVERING.into()));

@@ -98,8 +98,7 @@ impl History {
             _ if hello.cluster.is_none() => Testimony::Blank,
             _ if hello.stamp.is_none() && root.latest_stamp().is_some() => Testimony::Blank,
             None => Testimony::Restarted,
-            // A lease proves something only if taking over has deposed the last leader, which may live on with its own store.
-            Some(_) if self.is_recovering || (!self.is_shared && self.loss().is_some()) => Testimony::Current,
+            Some(_) if !self.has_deposed_last_leader() => Testimony::Current,
             Some(at) if hello.clock.saturating_sub(at) < longest_age => Testimony::Leased,
             Some(_) => Testimony::Current,
         };
@@ -113,6 +112,11 @@ impl History {
             let best = testimonies.entry(node.clone()).or_insert(testimony);
             *best = testimony.max(*best);
         }
+    }
+
+    /// A lease proves something only then. The last leader of an embedded catalogue may live on with a store of its own.
+    fn has_deposed_last_leader(&self) -> bool {
+        !self.is_recovering && (self.is_shared || (self.has_last_lock && self.loss().is_none()))
     }
 
     /// Takes the catalogue to have gone back if a node has kept a later write than its last, and says whether it has. Once the leader
@@ -143,7 +147,9 @@ impl History {
         if sets.is_empty() {
             return self.own_machines() > 0;
         }
-        sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
+        // The first voters are listed before they have a stamp.
+        let is_new = self.is_unused && self.latest_shown.is_none();
+        sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| !is_new && self.may_be_old(machine)))
     }
 
     /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and the nodes of its
@@ -166,13 +172,17 @@ impl History {
     }
 
     pub(super) fn find_doubt(&self) -> Option<String> {
-        let advice = |is_missing: &dyn Fn(&str) -> bool| {
+        let sets = self.quorum.sets();
+        let names = |is_missing: &dyn Fn(&str) -> bool| {
             let missing = Vec::from_iter(self.quorum.names().into_iter().filter(|node| is_missing(node)));
             let unnamed = missing.len().saturating_sub(MOST_NAMED);
             let others = if unnamed > 0 { format!(" and {unnamed} others") } else { String::new() };
+            missing[..missing.len() - unnamed].join(", ") + &others
+        };
+        let advice = |is_missing: &dyn Fn(&str) -> bool| {
             format!(
-                "start more of {}{others}; if they are gone for good, see `phantom catalogue accept-loss --help`",
-                missing[..missing.len() - unnamed].join(", ")
+                "start more of {}; if they are gone for good, see `phantom catalogue accept-loss --help`",
+                names(is_missing)
             )
         };
         match &self.standing {
@@ -188,6 +198,14 @@ impl History {
                  the nodes that the cluster had last; if they are gone for good, see `phantom catalogue accept-loss --help`",
                 self.census.awaited()
             )),
+            Standing::Unproven(testimonies) if sets.iter().all(|set| set.have_all_spoken(testimonies)) => {
+                Some(format!(
+                    "too few machines have their disks to show that the catalogue has not gone back: {} may have gone on \
+                     alone before their disks were emptied, so start every other node that the cluster has had; if there is \
+                     none, see `phantom catalogue accept-loss --help`",
+                    names(&|node| testimonies[node] == Testimony::Blank)
+                ))
+            }
             Standing::Unproven(testimonies) => Some(format!(
                 "too few machines have called this leader to show that the catalogue has not gone back{}: {}",
                 self.describe_step(),

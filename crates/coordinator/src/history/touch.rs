@@ -11,6 +11,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use phantom_api::{ErrorKind, Result};
 use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{NodeHello, RunId, heartbeat};
 use phantom_transport::Address;
@@ -25,6 +26,7 @@ use crate::tables::Root;
 const BETWEEN_COUNTS: Duration = Duration::from_millis(100);
 /// The name under which an embedded catalogue has the address of its last leader.
 const ADDRESS: &str = "address";
+const OUT_OF_TOUCH: &str = "this leader has been out of touch with most voters, and may have been replaced";
 
 #[derive(Default)]
 pub struct Touch {
@@ -36,6 +38,8 @@ pub struct Touch {
     is_lost: bool,
     /// The stamp that was drawn when it was last lost.
     stamp: Option<RunId>,
+    /// That stamp, when a successor last said that the voters had vouched for it.
+    replaced_at: Option<RunId>,
 }
 
 impl Touch {
@@ -63,21 +67,42 @@ impl History {
             return;
         }
         self.touch.counted_at = cx.now();
-        // Nodes bear a leader's silence for half a failure timeout before they look for another.
-        let is_lost = !self.has_touched_half(self.setting.failure_timeout / 2 + LEADERLESS, cx.now());
+        let is_lost = self.may_have_been_left(cx.now());
         if !std::mem::replace(&mut self.touch.is_lost, is_lost) && is_lost {
-            warn!("this leader has been out of touch with most voters, and may have been replaced");
+            warn!("{OUT_OF_TOUCH}");
             self.lose_touch(root, cx);
         }
     }
 
-    /// Takes another coordinator's word that it leads this catalogue. That may be a mere copy, which the voters do not follow.
-    pub fn note_successor(&mut self, root: &mut Root, cx: &mut Context) {
+    /// Takes another coordinator's word that it leads this catalogue. Even one that `is_sound` may lead a mere copy, so the voters decide.
+    pub fn note_successor(&mut self, is_sound: bool, root: &mut Root, cx: &mut Context) {
         let has_half = self.quorum.sets().iter().all(|set| set.share_of(|it| self.turnout.is_up(it)).is_ge());
-        if !self.is_shared && self.is_sound() && !has_half && self.touch.stamp <= self.acknowledged() {
+        if self.is_shared || !self.is_sound() || (has_half && !is_sound) {
+            return;
+        }
+        if self.touch.stamp <= self.acknowledged() {
             warn!("another coordinator leads this catalogue, and most voters may follow it");
             self.lose_touch(root, cx);
         }
+        if is_sound {
+            self.touch.replaced_at = self.touch.stamp;
+        }
+    }
+
+    /// Fails while a successor has the voters, for all that this leader knows. Clients had then better look for that one.
+    pub fn check_not_replaced(&self) -> Result<()> {
+        if self.touch.replaced_at <= self.acknowledged() {
+            return Ok(());
+        }
+        Err(ErrorKind::NotLeader.because("another coordinator has taken this one's place; stop this one"))
+    }
+
+    /// Fails while a successor may have written what this catalogue lacks.
+    pub fn check_in_touch(&self, now: Duration) -> Result<()> {
+        if self.is_shared || (self.touch.stamp <= self.acknowledged() && !self.may_have_been_left(now)) {
+            return Ok(());
+        }
+        Err(ErrorKind::Unavailable.because(OUT_OF_TOUCH))
     }
 
     /// Where an embedded catalogue was last led, if that leader may still run beside this one.
@@ -110,6 +135,11 @@ impl History {
         let voters = self.quorum.names().into_iter().filter_map(|node| self.touch.nodes.get_key_value(node));
         let silent = voters.filter(|(_, (_, touched_at))| now >= *touched_at + lately);
         silent.map(|(node, (address, _))| (node.clone(), address.clone())).collect()
+    }
+
+    /// Nodes bear a leader's silence for half a failure timeout before they look for another.
+    fn may_have_been_left(&self, now: Duration) -> bool {
+        !self.has_touched_half(self.setting.failure_timeout / 2 + LEADERLESS, now)
     }
 
     fn has_touched_half(&self, within: Duration, now: Duration) -> bool {

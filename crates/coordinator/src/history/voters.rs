@@ -139,14 +139,22 @@ impl Voters {
         decisive?.0
     }
 
-    /// Whether these testimonies [outvote](Self::outvote_the_rest) the rest, or all have spoken, so that waiting can bring nothing.
+    /// Whether these testimonies [outvote](Self::outvote_the_rest) the rest. Once all have spoken no disk is merely suspected. But those
+    /// that are blank, on machines that `may_be_old`, must be too few to have gone on alone and given their votes to others.
     pub fn rule_out_a_loss(
         &self,
         testimonies: &BTreeMap<String, Testimony>,
         may_be_old: impl Fn(&str) -> bool,
     ) -> bool {
-        self.outvote_the_rest(testimonies, may_be_old)
-            || self.ballots.keys().all(|node| testimonies.contains_key(node))
+        let is_clear = |Ballot { voter, .. }: &Ballot| {
+            testimonies[&voter.node] > Testimony::Blank || !may_be_old(&voter.machine)
+        };
+        self.outvote_the_rest(testimonies, &may_be_old)
+            || (self.have_all_spoken(testimonies) && self.is_enough(self.weight_of(is_clear), testimonies))
+    }
+
+    pub fn have_all_spoken(&self, testimonies: &BTreeMap<String, Testimony>) -> bool {
+        self.ballots.keys().all(|node| testimonies.contains_key(node))
     }
 
     /// Whether the voters that have not testified are too few to have acknowledged a write, or to have gone on without the
@@ -164,11 +172,16 @@ impl Voters {
         restarted.retain(|machine, _| may_be_old(machine));
         let suspect = restarted.into_values().max().unwrap_or(0);
         let vouching = self.weight_of(|ballot| testimony(ballot) > Some(Testimony::Blank));
-        match self.against_half(vouching - suspect) {
+        self.is_enough(vouching - suspect, testimonies)
+    }
+
+    /// Whether the others cannot have gone on without voters of this `weight`.
+    fn is_enough(&self, weight: u64, testimonies: &BTreeMap<String, Testimony>) -> bool {
+        match self.against_half(weight) {
             Ordering::Greater => true,
             Ordering::Equal => {
                 self.is_indivisible
-                    || self.ballots.values().any(|ballot| testimony(ballot) == Some(Testimony::Leased))
+                    || self.ballots.keys().any(|node| testimonies.get(node) == Some(&Testimony::Leased))
             }
             Ordering::Less => false,
         }

@@ -22,8 +22,10 @@ use tokio::time::{sleep, timeout};
 use tracing::warn;
 
 use super::{Leadership, Outgoing, State};
+use crate::cluster::{Access, Cluster};
 use crate::history::{Commit, Descent, Sequel};
 use crate::sessions::receive_long;
+use crate::tables::Ticket;
 
 /// For how many failure timeouts the keepers have to turn up.
 const RECALL_TIMEOUTS: u32 = 2;
@@ -105,6 +107,25 @@ impl Leadership {
             && self.leader.rescue().await.is_ok()
         {
             self.recover(changes, term).await;
+        }
+    }
+
+    /// Goes on without the voters that are away. Only a write shows which those are, since they may have just fallen silent. So this
+    /// returns once one is acknowledged. If another try of the command has acted, it accepts nothing more.
+    pub async fn accept_loss(&self, ticket: Option<&Ticket>) -> Result<()> {
+        let is_repeat = self.peek(|view| view.outcome_of(ticket).is_some());
+        let is_in_doubt = || self.state.lock().cluster.history().doubt().is_some();
+        let mut ticket = ticket;
+        loop {
+            let accept = |cluster: &mut Cluster| match cluster.history().doubt() {
+                Some(_) => cluster.once(ticket.take(), Cluster::accept_loss),
+                None => Ok(()),
+            };
+            self.answer(Access::Status, accept).await?;
+            match self.change(|_| Ok(())).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && !is_repeat && is_in_doubt() => {}
+                outcome => return outcome,
+            }
         }
     }
 

@@ -5,11 +5,13 @@ use std::io::ErrorKind::{ConnectionRefused, PermissionDenied};
 use std::time::Duration;
 
 use futures::future::join_all;
+use phantom_api::Result;
 use phantom_protocol::{Hello, Order, Report};
 use phantom_transport::Network;
 use tokio::time::{sleep, timeout};
 
 use super::Leadership;
+use crate::cluster::Access;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -29,6 +31,13 @@ impl Leadership {
         }
     }
 
+    /// Fails unless the catalogue is known to lack no token, so that one which it does not list is wrong.
+    pub fn check_is_current(&self) -> Result<()> {
+        let cluster = &self.state.lock().cluster;
+        cluster.check(Access::Read)?;
+        cluster.history().check_in_touch(self.started.elapsed())
+    }
+
     /// Sees to it that only one leader of an embedded catalogue answers.
     pub async fn keep_in_touch(&self, network: &Network) -> Infallible {
         tokio::join!(self.watch_silent_voters(network), self.tell_predecessor(network)).0
@@ -37,10 +46,11 @@ impl Leadership {
     /// The predecessor takes no notice while it has the voters, so it is told until they have vouched for this leader.
     async fn tell_predecessor(&self, network: &Network) {
         let Some(address) = self.state.lock().cluster.history().predecessor().cloned() else { return };
-        let hello = Report::Hello(Hello::Successor(self.peek(|view| view.tables.root.cluster())).into());
-        let tell = || async {
-            let (mut reports, mut orders) = network.session::<Report, Order>(&address).await?;
-            reports.send(&hello).await?;
+        let cluster = self.peek(|view| view.tables.root.cluster());
+        let address = &address;
+        let tell = |is_sound| async move {
+            let (mut reports, mut orders) = network.session::<Report, Order>(address).await?;
+            reports.send(&Report::Hello(Hello::Successor(cluster, is_sound).into())).await?;
             // It hangs up once it has heard.
             while orders.receive().await.is_ok() {}
             std::io::Result::Ok(())
@@ -48,7 +58,7 @@ impl Leadership {
         let mut calls = 0;
         while calls < MOST_CALLS {
             let is_sound = self.state.lock().cluster.history().is_sound();
-            match timeout(self.failure_timeout, tell()).await {
+            match timeout(self.failure_timeout, tell(is_sound)).await {
                 Ok(Ok(())) if is_sound => return,
                 // If it is started again, it must have the voters vouch for it.
                 Ok(Err(error))

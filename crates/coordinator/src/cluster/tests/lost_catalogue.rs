@@ -349,3 +349,37 @@ fn a_node_that_is_blank_beside_a_blank_catalogue_is_ready_only_if_no_older_one_c
         assert_eq!(rig.ready.is_empty(), is_replacement);
     }
 }
+
+#[test]
+fn a_blank_disk_completes_no_vote_for_the_catalogue_of_a_machine_that_it_may_have_gone_on_without() {
+    for is_shared in [false, true] {
+        let mut rig = Rig::new(2, None);
+        let old = rig.catalogue.clone();
+        rig.kill(1);
+        rig.wait(60);
+        rig.issue_token("ann", "hers");
+        assert_eq!(rig.cluster.history().acknowledged(), rig.cluster.tables.root.latest_stamp());
+
+        let process = Process { machine: "m0".into(), ..config().process };
+        rig.cut_power(old, 9, Config { process, ..config() });
+        rig.cluster.note_store(is_shared);
+        rig.start_with_empty_disk(0);
+        rig.rejoin(1..2);
+        rig.wait(60);
+        // It has been welcomed, and knows the cluster's id when it calls again.
+        rig.rejoin(0..1);
+        assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("n0 may have gone on alone"));
+        rig.act(Cluster::accept_loss).unwrap();
+        assert!(rig.cluster.check(Access::Write).is_ok());
+    }
+}
+
+#[test]
+fn blank_disks_hold_up_no_embedded_catalogue_that_has_kept_its_own() {
+    let mut rig = Rig::new(2, None);
+    rig.cut_power(rig.catalogue.clone(), 2, config());
+    rig.start_with_empty_disk(0);
+    rig.rejoin(1..2);
+    rig.wait(10);
+    assert!(rig.cluster.check(Access::Write).is_ok());
+}

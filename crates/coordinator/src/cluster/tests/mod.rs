@@ -125,6 +125,7 @@ fn config() -> Config {
     Config {
         process,
         address: "leader:0".into(),
+        lock: Some("lock".into()),
         algorithms: phantom_algorithms::Registry::standard()
             .with_shared::<tally::Tally<8, 64>>("tally")
             .with_shared::<tally::Tally<64, 8>>("turns"),

@@ -229,31 +229,64 @@ fn a_restore_honours_no_token_of_a_release_that_recorded_no_revocation() {
     assert!(!rig.cluster.tables.tokens.has_user("eve"));
 }
 
-/// An open bug: see `journal/bugs/replaced-coordinator-still-answers.md`.
-#[test]
-#[should_panic = "clone:1"]
-fn half_with_a_lease_cannot_vouch_for_a_clone_that_listens_elsewhere() {
-    for (second, goes_on) in [("original:1", true), ("clone:1", false)] {
-        let mut rig = Rig::new(2, None);
-        for (address, nodes) in [("original:1", 2), (second, 1)] {
-            rig.sessions.fill(SessionId(0));
-            rig.lead_on(rig.catalogue.clone(), rig.term + 1, Config { address: address.into(), ..config() });
-            rig.act(|cluster| cluster.note_store(false));
-            rig.rejoin(0..nodes);
-            rig.wait(60);
-        }
-        assert_eq!(rig.cluster.check(Access::Read).is_ok(), goes_on, "{second}");
+impl Rig {
+    /// A coordinator with this lock leads a `catalogue`, under the usual machine's name and path, and so many `nodes` call it.
+    fn lead_with_lock(&mut self, lock: &str, catalogue: Contents, nodes: usize) {
+        self.sessions.fill(SessionId(0));
+        self.lead_on(catalogue, self.term + 1, Config { lock: Some(lock.into()), ..config() });
+        self.act(|cluster| cluster.note_store(false));
+        self.rejoin(0..nodes);
     }
 }
 
 #[test]
-fn word_of_a_successor_holds_up_reads_only_if_most_voters_are_gone() {
-    let mut rig = Rig::new(3, None);
-    let cluster = rig.cluster.tables.root.cluster();
-    for (node, waits) in [(0, false), (1, true)] {
-        rig.kill(node);
-        rig.act(|leader| leader.hello(SessionId(99), Hello::Successor(cluster)));
-        let history = rig.cluster.history();
-        assert_eq!(history.stamp_of_lost_touch() > history.acknowledged(), waits);
+fn half_with_a_lease_vouches_for_a_restart_but_not_for_a_clone_however_often_that_restarts() {
+    for (locks, goes_on) in [(&["original"][..], true), (&["clone"], false), (&["clone", "clone"], false)] {
+        let mut rig = Rig::new(2, None);
+        rig.lead_with_lock("original", rig.catalogue.clone(), 2);
+        rig.wait(60);
+        locks.iter().for_each(|lock| rig.lead_with_lock(lock, rig.catalogue.clone(), 1));
+        rig.wait(60);
+        assert_eq!(rig.cluster.check(Access::Read).is_ok(), goes_on, "{locks:?}");
     }
+}
+
+#[test]
+fn nor_for_the_original_once_they_have_followed_a_clone() {
+    let mut rig = Rig::new(2, None);
+    rig.lead_with_lock("original", rig.catalogue.clone(), 2);
+    rig.wait(60);
+    let original = rig.catalogue.clone();
+    rig.lead_with_lock("clone", original.clone(), 2);
+    rig.wait(60);
+    assert!(rig.cluster.check(Access::Write).is_ok());
+    rig.lead_with_lock("original", original, 1);
+    rig.wait(60);
+    assert!(rig.cluster.check(Access::Read).is_err());
+}
+
+#[test]
+fn word_of_a_successor_holds_up_reads_only_if_most_voters_are_gone() {
+    for is_sound in [false, true] {
+        let mut rig = Rig::new(3, None);
+        let cluster = rig.cluster.tables.root.cluster();
+        for (node, waits) in [(0, false), (1, true)] {
+            rig.kill(node);
+            rig.act(|leader| leader.hello(SessionId(99), Hello::Successor(cluster, is_sound)));
+            let history = rig.cluster.history();
+            assert_eq!(history.stamp_of_lost_touch() > history.acknowledged(), waits);
+            assert_eq!(history.check_in_touch(rig.now).is_err(), waits);
+            assert_eq!(history.check_not_replaced().is_err(), waits && is_sound);
+        }
+        rig.start(1);
+        assert!(rig.cluster.history().check_not_replaced().is_ok());
+    }
+}
+
+#[test]
+fn a_leader_that_has_been_paused_is_out_of_touch_before_its_next_event() {
+    let mut rig = Rig::new(3, None);
+    rig.wait(60);
+    assert!(rig.cluster.history().check_in_touch(rig.now).is_ok());
+    assert!(rig.cluster.history().check_in_touch(rig.now + Duration::from_secs(10)).is_err());
 }

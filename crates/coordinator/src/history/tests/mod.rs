@@ -97,13 +97,13 @@ fn a_new_leader_needs_a_majority_and_one_more_after_a_power_cut_or_half_with_a_l
         let nodes = Vec::from_iter((0..machines).map(|machine| format!("-{}0", char::from(b'a' + machine))));
         let set = voters(&nodes.join(" "));
         let heard = |count| nodes[..count].iter().map(|node: &String| (node.clone(), testimony)).collect();
-        (0..=nodes.len()).find(|&count| set.rule_out_a_loss(&heard(count), |_| true)).unwrap()
+        (0..=nodes.len()).find(|&count| set.rule_out_a_loss(&heard(count), |_| true))
     };
     let sizes = [1, 2, 3, 4, 5, 8];
-    assert_eq!(sizes.map(|size| fewest(size, Testimony::Leased)), [1, 1, 2, 2, 3, 4]);
-    assert_eq!(sizes.map(|size| fewest(size, Testimony::Current)), [1, 2, 2, 3, 3, 5]);
-    assert_eq!(sizes.map(|size| fewest(size, Testimony::Restarted)), [1, 2, 3, 4, 4, 6]);
-    assert_eq!(sizes.map(|size| fewest(size, Testimony::Blank)), [1, 2, 3, 4, 5, 8]);
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Leased)), [1, 1, 2, 2, 3, 4].map(Some));
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Current)), [1, 2, 2, 3, 3, 5].map(Some));
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Restarted)), [1, 2, 3, 4, 4, 6].map(Some));
+    assert_eq!(sizes.map(|size| fewest(size, Testimony::Blank)), [None; 6]);
 }
 
 fn listed(nodes: &str) -> Vec<Voter> {

@@ -1,7 +1,7 @@
 //! The real rules, among nodes, links and a store that are only modelled, and that do whatever the seed says.
 //!
 //! The store returns to any state that it has had. Leaders are replaced and may linger, nodes restart, links are cut, and messages
-//! are late by any time. One machine at a time comes back with an old or empty disk, unless it has ever had half of the votes.
+//! are late by any time. One machine at a time comes back with an empty disk, or with an old one unless it has ever had half of the votes.
 //! With the embedded store that is the host, unless the catalogue is marked as recovering.
 //! Keepers are left out: a leader that finds that it has gone back does nothing more.
 
@@ -222,12 +222,14 @@ impl World {
         *term = reaches.iter().map(|&node| self.nodes[node].disk.term).fold(*term, u64::max) + 1;
         let last_run = RunId(Term(*term).first_run().0 + self.random.random_range(0..1 << 31));
         let mut cx = Context::new(self.now, 0, last_run);
-        let (Tables { root, tokens, .. }, rows) =
+        let (Tables { mut root, tokens, .. }, rows) =
             Tables::read(contents, Term(*term), Term(0), CLUSTER, &mut cx).unwrap();
+        root.note_use(&cx);
         let place = Voter::of(&Process { machine: HOST.into(), ..Process::default() });
         let setting = Setting {
             place,
             folder: String::new(),
+            lock: Some("lock".into()),
             address: "leader:1".into(),
             founding_wait: Duration::ZERO,
             copies: 2,
@@ -280,15 +282,17 @@ impl World {
         let is_another_behind =
             self.nodes.iter().any(|it| it.process.machine != machine && it.disk.stamp < it.furthest);
         let is_trusted = self.store == Store::Embedded && machine != HOST;
-        if is_trusted || is_another_behind || self.decisive.contains(&machine) {
+        if is_trusted || is_another_behind {
             return;
         }
+        let may_be_old = !self.decisive.contains(&machine);
         for node in 0..self.nodes.len() {
             if self.nodes[node].process.machine == machine {
                 self.restart(node);
                 let Node { disk, old_disks, .. } = &mut self.nodes[node];
                 let age = self.random.random_range(1..8);
-                *disk = old_disks.len().checked_sub(age).map_or(Disk::default(), |index| old_disks[index]);
+                let index = old_disks.len().checked_sub(age).filter(|_| may_be_old);
+                *disk = index.map_or(Disk::default(), |index| old_disks[index]);
             }
         }
     }
