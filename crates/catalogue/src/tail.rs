@@ -34,6 +34,8 @@ const ENDS: usize = 8;
 const VERSIONED: u8 = 0;
 /// What a change takes in memory besides its name and its value.
 const CHANGE_OVERHEAD: usize = 64;
+/// About what a write takes besides the record that it is for, since the root and a receipt change with it.
+const WRITE_BYTES: u64 = 1 << 10;
 
 /// The sum of the hashes of all names with their values, which a change can update in constant time.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -119,6 +121,8 @@ struct Steps {
     digest: Digest,
     /// What has that digest. Its values are shared with the log, and the rest is copied only if a base is being handed out.
     contents: Arc<Contents>,
+    /// How many bytes its values have.
+    values: u64,
 }
 
 impl Steps {
@@ -237,7 +241,15 @@ impl Tail {
         steps.digest = open.after;
         for step in full.into_iter().chain([Step { is_last, ..open }]) {
             let contents = Arc::make_mut(&mut steps.contents);
-            step.changes.iter().for_each(|change| _ = apply(contents, change.clone()));
+            let removed: usize = step
+                .changes
+                .iter()
+                .filter_map(|change| apply(contents, change.clone()))
+                .map(|old| old.len())
+                .sum();
+            let added = |change: &Change| if let Change::Put(_, value) = change { value.len() } else { 0 };
+            steps.values =
+                steps.values + step.changes.iter().map(added).sum::<usize>() as u64 - removed as u64;
             steps.bytes += step.bytes;
             steps.recent.push_back(step.into());
         }
@@ -253,6 +265,12 @@ impl Tail {
     /// About how much memory the remembered steps hold.
     pub fn bytes(&self) -> usize {
         self.0.lock().bytes
+    }
+
+    /// About how many bytes of steps it would take to write each record once more, as when its job ends, and then to delete it.
+    pub fn bytes_to_clear(&self) -> u64 {
+        let steps = self.0.lock();
+        steps.values + 2 * WRITE_BYTES * steps.contents.len() as u64
     }
 
     /// How many steps are known to be from before some moment. Some changes tell whether they `are_earlier`.

@@ -407,7 +407,9 @@ impl Leadership {
             while let Some(next) = timeout(heartbeat, orders.recv()).await.unwrap_or_else(|_| idle()) {
                 let order = match next {
                     Outgoing::Order(order) => order,
-                    Outgoing::Tail(Part { content, stamp }) => Order::Keep(note_of(content), stamp),
+                    Outgoing::Tail(Part { content, stamp }) => {
+                        Order::Keep(note_of(content), stamp, self.leader.tail().bytes_to_clear())
+                    }
                 };
                 let Err(error) = wire.send(&order).await else { continue };
                 let Some(refusal) = refusal_of(&order, &error) else { return };

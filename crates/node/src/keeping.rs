@@ -23,6 +23,8 @@ pub struct Keeping {
     latest_session: Mutex<Option<ReportQueue>>,
     shortage: Mutex<Shortage>,
     room: Mutex<TailRoom>,
+    /// See [`Note::Reserve`].
+    reserve: Mutex<u64>,
 }
 
 #[derive(Default)]
@@ -39,6 +41,11 @@ impl Keeping {
         self.room.lock().for_new_work()
     }
 
+    /// Has the next write put so many bytes by.
+    pub fn set_reserve(&self, bytes: u64) {
+        *self.reserve.lock() = bytes;
+    }
+
     /// Puts a stretch in line. They reach the disk in this order.
     pub fn take(&self, stretch: Note, stamp: Option<RunId>, reports: ReportQueue) {
         *self.latest_session.lock() = Some(reports.clone());
@@ -48,11 +55,13 @@ impl Keeping {
     /// Writes down all that is in line, and answers for each stretch.
     pub async fn write(&self, store: &Store) {
         let _turn = self.writing.lock().await;
-        let (stretches, stamps, sessions): (Vec<_>, Vec<_>, Vec<_>) = self.waiting.lock().drain(..).collect();
+        let (mut stretches, stamps, sessions): (Vec<_>, Vec<_>, Vec<_>) =
+            self.waiting.lock().drain(..).collect();
         if stretches.is_empty() {
             return;
         }
         let ends_base = stretches.iter().any(|note| matches!(note, Note::Base { is_last: true, .. }));
+        stretches.push(Note::Reserve(*self.reserve.lock()));
         let lacks_base = store.extend_tail(stretches).await;
         match lacks_base {
             Ok(false) if ends_base => *self.shortage.lock() = Shortage::default(),

@@ -269,7 +269,8 @@ impl Session {
                     }
                 });
             }
-            Order::Keep(stretch, stamp) => {
+            Order::Keep(stretch, stamp, reserve) => {
+                self.node.keeping.set_reserve(reserve);
                 self.node.keeping.take(stretch, stamp, self.reports.clone());
                 let node = self.node.clone();
                 // This too must outlast the session.

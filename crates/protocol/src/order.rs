@@ -61,8 +61,8 @@ pub enum Order {
     /// Remember that you have been sent every stamp that was drawn before your [clock](crate::Vitals::clock) read this.
     Lease(Duration),
     /// Keep this stretch of the catalogue's latest writes, or part of its base, and say when it is on the disk. The tail then
-    /// has the write of this stamp, if there is one.
-    Keep(Note, Option<RunId>),
+    /// has the write of this stamp, if there is one. Put so many bytes by for when the disk is full.
+    Keep(Note, Option<RunId>, u64),
     /// Answers a [`Hello`](crate::Hello) while the store lacks writes: send the next part of the [tail](crate::Report::Tail).
     Recall,
     /// The time by the leader's clock, in milliseconds since 1970. The names that it signs expire by that clock.

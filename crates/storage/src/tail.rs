@@ -49,6 +49,8 @@ pub enum Note {
         /// Whether it completes the base.
         is_last: bool,
     },
+    /// So many bytes of notes may be needed to free the disk once it is full, and room should be put by for them.
+    Reserve(u64),
 }
 
 #[derive(Default)]
@@ -62,7 +64,9 @@ pub(crate) struct Tail {
     unfinished: Option<UnfinishedBase>,
     /// Whether a base, or a note since, has been given up after the last base was begun.
     lacks_base: bool,
-    has_reserve: bool,
+    /// How long the reserve is known to be, and how many bytes it was last asked to take.
+    reserve: u64,
+    wanted_reserve: u64,
 }
 
 struct UnfinishedBase {
@@ -85,6 +89,7 @@ impl Tail {
         for note in notes {
             match note {
                 Note::Latest(bytes) => latest.push(bytes),
+                Note::Reserve(bytes) => self.wanted_reserve = bytes,
                 Note::Base { bytes, is_first, is_last } => {
                     if let Err(error) = self.extend_base(disk, &bytes, is_first, is_last) {
                         warn!(%error, "cannot keep a copy of the catalogue");
@@ -104,7 +109,7 @@ impl Tail {
                 self.draw_on_reserve(disk, end_of(&latest)).or(Err(error))?;
                 self.append(disk, &latest)
             }
-            outcome => outcome.inspect(|()| self.fill_reserve(disk)),
+            outcome => outcome.inspect(|()| _ = self.fill_reserve(disk)),
         }
     }
 

@@ -300,7 +300,7 @@ impl Keepers {
         let mut supplies = Vec::new();
         for (&session, keeper) in &mut self.keepers {
             if let Some(holding) = self.holdings.get(&session) {
-                keeper.resume_if_cramped(holding, tail);
+                keeper.resume(holding, tail);
             }
             supplies.extend(keeper.next_writes(tail, stamp, now).map(|part| (session, part)));
             if are_back {

@@ -52,9 +52,7 @@ fn a_new_leaders_removal_on_full_disks_is_given_back() {
     check(new_leader_removes_on_full_disks, ["large", "small"]);
 }
 
-/// An open bug: see `journal/bugs/full-disks-write-has-no-tail.md`.
 #[test]
-#[should_panic = "the catalogue has gone back"]
 fn so_are_any_number_of_removals() {
     check(removals_outgrow_the_reserve, ["job"]);
 }

@@ -4,7 +4,7 @@
 //! only while some node has room for it, and confirmed only once a keeper has it together with a base. With the embedded store, that
 //! node must be apart from the store's machine.
 //!
-//! A new keeper is usually sent the leader's whole tail. One that may have no room for that is sent only what it lacks.
+//! A new keeper is sent only the writes that it lacks, and a base.
 
 use std::time::Duration;
 
@@ -49,10 +49,13 @@ impl Holding {
 
 impl Keeper {
     /// Spares a new keeper the steps that it should have. Those may have rotted, so it is not relied on until it has a base.
-    pub(super) fn resume_if_cramped(&mut self, holding: &Holding, tail: &Tail) {
-        if self.sent.steps == 0 && holding.is_cramped(tail) {
-            self.sent.steps = holding.steps_of(tail);
-            self.lacks_base |= self.sent.steps > 0;
+    /// Writes wait for that, unless it may have no room for one.
+    pub(super) fn resume(&mut self, holding: &Holding, tail: &Tail) {
+        if self.sent.steps == 0
+            && let steps @ 1.. = holding.steps_of(tail)
+        {
+            self.sent.steps = steps;
+            if holding.is_cramped(tail) { self.lacks_base = true } else { self.note_gap() }
         }
     }
 }

@@ -225,3 +225,30 @@ fn a_keeper_that_has_failed_is_tried_again_as_soon_as_it_has_room() {
     keepers.renew_base(SessionId(4));
     assert_eq!(supply(&mut keepers, Duration::ZERO), [4]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_keeper_that_carries_on_under_a_new_leader_is_sent_the_catalogue_and_not_its_history() {
+    use phantom_catalogue::{Catalogue, Change, Memory};
+
+    const JOB_BYTES: usize = 100_000;
+    let (leader, _) = Catalogue::new(Memory::default()).campaign("leader", Duration::ZERO).await;
+    for stamp in 1..=20 {
+        let history = serde_json::json!({"closed": 0, "stamps": [{"start": 1, "end": stamp}]});
+        let root = serde_json::json!({"cluster": 1, "batches": 0, "jobs": 0, "history": history});
+        let job = Change::Put("job".into(), vec![stamp; JOB_BYTES].into());
+        leader.write(vec![job, Change::Put("cluster/1".into(), root.to_string().into())]).await.unwrap();
+    }
+    let mut keepers = Keepers::default();
+    let machine = on_machine("a");
+    keepers.note_tail(SessionId(0), Some(RunId(20)));
+    keepers.note_commit(RunId(20));
+    keepers.review(Duration::ZERO, |_| true, [(SessionId(0), &machine)].into_iter());
+    let mut bytes = 0;
+    for (session, part) in keepers.supply(leader.tail(), true, Duration::ZERO) {
+        assert!(!keepers.have_a_copy(RunId(20)));
+        let (Content::Writes(stretch) | Content::Base(BasePart { stretch, .. })) = part.content;
+        bytes += stretch.bytes();
+        keepers.hear(session, true, Duration::ZERO);
+    }
+    assert!(keepers.have_a_copy(RunId(20)) && bytes < 4 * JOB_BYTES, "{bytes}");
+}
