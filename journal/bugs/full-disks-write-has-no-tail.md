@@ -1,6 +1,6 @@
 # With every disk full, a confirmed write had no tail
 
-**State:** mended for new work; open for removals beyond a reserve. **Found by** a review of the known limits, and shown in the simulation.
+**State:** mended, within a reserve. **Found by** a review of the known limits, and shown in the simulation.
 
 **How it showed.** A batch was taken while no node had room. The store forgot it, and the coordinators exited, since no keeper could give it back (P14).
 
@@ -12,15 +12,23 @@ their room afresh. Commits of jobs and loads are held by the same measure. A kee
 
 The first attempt went by heartbeats alone. It let a large batch in on the stale word of a node that was no keeper, and that write then stood in the way of every later one.
 
-**What is left.** Removals, cancellations, revocations and failures are confirmed without a tail once the reserve is spent and no room comes free. No reserve covers any number of them, and
-refusing them would leave no way to free the disks. The same holds behind a large write that no keeper took: the ending of a job with a long text, a batch on disks that claim room which they lack, or a new leader's
-inheritance if the log was just compacted or its last write was large. A job's commit goes by the last heartbeat, so it can miss its tail if the disks fill just then and it outgrows the reserve.
-If the store is lost before there is room, the coordinators stop, and nothing is deleted (P18).
+**Removals.** The reserve at first had a fixed size, which took about a hundred. These were weighed:
+
+| option | outcome |
+|---|---|
+| Send no stamp that no keeper has | Removes a rule. But nothing is deleted without a stamp, so once failing jobs have spent the reserve, `rm` can never free the disks |
+| Delete on the stamp, but answer `rm` only once a keeper has the write | The next try finds no job, and counts as a success. To stop that, every read must wait too, and then nobody can list what to remove |
+| Preallocate the whole tail, and write each base over the last | Takes any number of writes. But it needs twice the catalogue on every keeper at all times, and a second layout of the files |
+| A reserve of a fixed share of the disk | Every small cluster would write megabytes of zeros that it never needs |
+| **A reserve that grows with the catalogue** | Chosen. The leader asks for each record's size and 2 KiB more, which is enough to end it and remove it. The limit is one file of the tail, 4 MiB |
+
+**What is left.** A removal, cancellation, revocation or failure is still confirmed without a tail if some thousands of writes have freed nothing, if every keeper that had a reserve is down, or behind a write that is larger than the
+reserve. If the store is then lost before there is room, the coordinators stop, and nothing is deleted (P18). `--abandon-term` gives up just those writes.
 
 **Test.** In `testing/simulation/tests/simulation/forgetting.rs`: `full_disks_take_only_the_batches_that_they_can_give_back`, `a_batch_that_no_keeper_has_taken_is_not_confirmed` and
-`a_new_leaders_removal_on_full_disks_is_given_back`. `tests/sandboxed/test_full_disks_write_has_no_tail.py` has real disks, and fails on the build before. `so_are_any_number_of_removals` shows what is left, and is expected to fail.
+`a_new_leaders_removal_on_full_disks_is_given_back`. `tests/sandboxed/test_full_disks_write_has_no_tail.py` has real disks, and fails on the build before. `so_are_any_number_of_removals` makes a thousand, and failed with the fixed reserve.
 
-**Cost.** 256 KiB on each keeper's disk, and a second write for a batch of over 32 KiB. No work is taken or ends while no disk has four times the catalogue's size free for a base that is due.
+**Cost.** Up to 4 MiB on each keeper's disk, and a second write for a batch of over 32 KiB. No work is taken or ends while no disk has four times the catalogue's size free for a base that is due.
 Unless two keepers have 64 MiB free, every machine becomes one. The simulation's `keepers_on_bad_disks` required a batch to be confirmed on full disks, which was this bug. It now allows a refusal while no node is well.
 
 **Attempt to break it.** An independent test found that a new leader on full disks refused to replace a token, narrow a grant or repeat a batch by its key. The first two now count as revocations. A repeat waits only for the last addition.

@@ -15,6 +15,9 @@ Writes had the same fault. A long request is now waited for while its member ans
 The first case gives the standby 60 s, which is less than its bytes need. With more time it led after 35 s and answered after 66 s, at `d96e0161` and at `f427a203`. The one link of 12 Mbit/s, which all
 processes share, carried 93 MB meanwhile, so it was full. etcd held 18 MB for the 4 MB of batches.
 
+Those were not all bytes that it needed. The new leader sent each keeper the log that it had inherited, and a base besides, and its first answer waited for both. A keeper that has a tail is now sent only the writes that it lacks, and
+counts once it has the base. Only keepers with little room were spared before. `a_keeper_that_carries_on_under_a_new_leader_is_sent_the_catalogue_and_not_its_history` counts the bytes.
+
 **Cost.** A leader's first large write takes up to four more round trips. A member that hangs during a long request is passed over after 3 s, not 2 s.
 
 **Attempt to break it.** None yet.
