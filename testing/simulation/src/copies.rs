@@ -51,6 +51,7 @@ pub fn operator_storm(seed: u64) -> Result<Tally> {
     let mut workload =
         Workload::new(Client::new(world, Calm), spec(), "partial", &job_pools(&spec())?.concat())?;
     load_while_racks_boot(&mut workload)?;
+    workload.client.age(seed)?;
     for _ in 0..CHANGES {
         settle(&mut workload)?;
         workload.client.world.must_span_racks = racks > 0;
