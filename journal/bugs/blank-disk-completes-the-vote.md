@@ -10,6 +10,9 @@ the leader served it. The job was forgotten, and its id went to another (P12, P1
 **Fix.** When all have called, the blank ones must still be too few to have gone on alone. That is the arithmetic for absent voters, without the machine that is suspected of an old disk: the blank one is that machine.
 Only disks that can be lost together with the store count against it. So an embedded store that has kept its own disk goes on with any number of blank nodes elsewhere.
 
+The simulation then found a cluster that waited for ever though no disk was lost: its first voters had been listed before they had a stamp, and so looked blank. An exception for new catalogues missed those that had
+just taken a write. Now no node is ever listed without a stamp, which removes the exception that founding had.
+
 **Rejected.**
 
 - Go on if the survivor's lease was running when the blank node started. The old machine may only be frozen, and would go on alone when it wakes.
@@ -17,5 +20,5 @@ Only disks that can be lost together with the store count against it. So an embe
 
 **Test.** The model spared every machine that had had half of the votes, since no rule helps if such a one is old. It now empties those too, and fails on the old rule. `cluster/tests/lost_catalogue.rs` has the plain case.
 
-**Cost.** When the coordinator's machine is one of two and loses its disk, the cluster waits for `accept-loss`. The survivor looks the same whether or not it has missed writes. The simulation's scenarios that lose that disk now have an
-operator in just that case, and still demand that nothing is lost.
+**Cost.** When the coordinator's machine is one of two and loses its disk, the cluster waits for `accept-loss`. The survivor looks the same whether or not it has missed writes. With etcd the same holds for either machine, but only if every process
+has restarted too. The simulation's scenarios that empty a disk now have an operator who answers that one message, and they still demand that nothing is lost.

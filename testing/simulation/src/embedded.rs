@@ -66,9 +66,9 @@ pub fn embedded_store_storm(seed: u64) -> Result<()> {
         }
         ledger.write(&format!("round-{round}"))?;
         let is_blank = ledger.lose_the_store()?;
-        ledger.client.world.operator.set_on_duty(is_blank && voters == 2);
+        ledger.client.world.operator.set_knows_of_a_lost_disk(is_blank && voters == 2);
         ledger.check()?;
-        ledger.client.world.operator.set_on_duty(false);
+        ledger.client.world.operator.set_knows_of_a_lost_disk(false);
     }
     ledger.write("last")
 }

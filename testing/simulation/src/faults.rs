@@ -196,6 +196,7 @@ impl Storm {
             (0..5).for_each(|_| world.disks[self.lossy_host].rot(world.random.random()));
             return None;
         }
+        world.operator.set_knows_of_a_lost_disk(true);
         let nodes = world.hosts_beside(self.lossy_host);
         let backup = self.backups.choose(&mut world.random).expect("one is taken at the start");
         for (&node, old) in nodes.iter().zip(backup) {

@@ -60,7 +60,7 @@ fn lose_the_host(client: &mut Client) -> Result<Vec<String>> {
     // The embedded store has only one coordinator.
     client.world.kill(client.world.coordinators().start + 1);
     // One machine of two may have gone on alone.
-    client.world.operator.set_on_duty(client.world.shape.machines == 2);
+    client.world.operator.set_knows_of_a_lost_disk(client.world.shape.machines == 2);
     names_of_jobs(client)
 }
 

@@ -13,20 +13,39 @@ const PATIENCE: u32 = 10;
 
 /// Clones are the same operator, who is off duty at first.
 #[derive(Clone, Default)]
-pub struct Operator(Arc<AtomicBool>);
+pub struct Operator {
+    is_on_duty: Arc<AtomicBool>,
+    knows_of_a_lost_disk: Arc<AtomicBool>,
+}
 
 impl Operator {
     pub fn set_on_duty(&self, is_on_duty: bool) {
-        self.0.store(is_on_duty, Relaxed);
+        self.is_on_duty.store(is_on_duty, Relaxed);
+    }
+
+    /// While this is so, it also answers off duty if every voter has called, and only their blank disks hold the leader up.
+    pub fn set_knows_of_a_lost_disk(&self, knows: bool) {
+        self.knows_of_a_lost_disk.store(knows, Relaxed);
+    }
+
+    fn words_to_act_on(&self) -> Option<&'static str> {
+        match self.is_on_duty.load(Relaxed) {
+            true => Some("accept-loss"),
+            false => self.knows_of_a_lost_disk.load(Relaxed).then_some("may have gone on alone"),
+        }
     }
 
     pub async fn watch(self, coordinator: Coordinator) {
         let mut seconds = 0;
         loop {
             sleep(Duration::from_secs(1)).await;
-            let status = if self.0.load(Relaxed) { coordinator.status().await.ok() } else { None };
-            let is_asked =
-                status.and_then(|status| status.waiting).is_some_and(|why| why.contains("accept-loss"));
+            let is_asked = match self.words_to_act_on() {
+                Some(words) => coordinator
+                    .status()
+                    .await
+                    .is_ok_and(|it| it.waiting.is_some_and(|why| why.contains(words))),
+                None => false,
+            };
             seconds = if is_asked { seconds + 1 } else { 0 };
             if seconds >= PATIENCE {
                 coordinator.accept_loss().await.ok();

@@ -149,8 +149,6 @@ pub struct History {
     is_shared: bool,
     /// Whether the catalogue is known to have gone back or been moved, and has not been sound since.
     is_recovering: bool,
-    /// Whether it had confirmed nothing when this leader took over.
-    is_unused: bool,
     /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
     is_founding: bool,
     /// Its [`HOME`] when this leader took over.
@@ -285,9 +283,7 @@ impl History {
         let listed = listed.unwrap_or_else(|| {
             let everyone = nodes.filter(|process| is_used && !process.spot).map(Voter::of);
             let record = VotersRecord { sets: vec![everyone.collect()], ..Default::default() };
-            if !record.sets[0].is_empty() {
-                cx.write(record.put());
-            }
+            cx.write(record.put());
             record
         });
         let mut history = Self {
@@ -303,7 +299,6 @@ impl History {
                 .is_some_and(|own| contents.get(LOCK).is_some_and(|it| it == own)),
             setting,
             is_shared: false,
-            is_unused: !is_used,
             is_founding: false,
             is_recovering: contents.contains_key(RECOVERING),
             last_home: contents.get(HOME).cloned(),
@@ -467,6 +462,10 @@ impl History {
                 self.stamp(root, cx);
             }
         }
+        // No node can be given a vote until it has a stamp.
+        if root.latest_stamp().is_none() {
+            root.draw_stamp(cx);
+        }
         self.standing = Standing::Sound;
         if std::mem::take(&mut self.is_recovering) {
             cx.write(Change::Delete(RECOVERING.into()));
@@ -475,8 +474,7 @@ impl History {
 
     /// Ends or begins a step if one is due, and says whether it has.
     fn change_voters(&mut self, now: Duration) -> bool {
-        let wanted =
-            self.turnout.wanted(&self.quorum, self.visible.is_some() && !self.quorum.sets().is_empty());
+        let wanted = self.turnout.wanted(&self.quorum);
         // If a step left out a voter that is back, the cluster would depend on fewer machines until the next.
         let has_returned =
             wanted.iter().any(|it| self.turnout.has_caught_up(&it.node) && self.quorum.is_dropping(&it.node));
@@ -492,7 +490,7 @@ impl History {
         }
         let names = BTreeSet::from_iter(wanted.iter().map(|voter| voter.node.as_str()));
         let is_due = match last {
-            None => true,
+            None => !self.turnout.is_catching_up(),
             Some(last) if self.is_gathering(last, &names, now) => false,
             Some(_) if has_returned => true,
             Some(last) if self.quorum.is_stepping() => last.share_of(|node| names.contains(node)) != Greater,

@@ -147,9 +147,7 @@ impl History {
         if sets.is_empty() {
             return self.own_machines() > 0;
         }
-        // The first voters are listed before they have a stamp.
-        let is_new = self.is_unused && self.latest_shown.is_none();
-        sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| !is_new && self.may_be_old(machine)))
+        sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
     }
 
     /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and the nodes of its
@@ -187,7 +185,7 @@ impl History {
         };
         match &self.standing {
             Standing::GoneBack(loss) => Some(loss.reason()),
-            Standing::Unproven(_) if self.own_machines() == 0 => Some(
+            _ if self.own_machines() == 0 => Some(
                 "too few machines are up: none has shown that this catalogue has not taken the place of a lost one".into(),
             ),
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {

@@ -131,19 +131,24 @@ impl Turnout {
         self.nodes.get(name).is_some_and(|node| node.stamp.is_some())
     }
 
+    /// Whether a node that may vote has yet to write down its first stamp, and is not late with it.
+    pub fn is_catching_up(&self) -> bool {
+        !self.eligible_where(|node| node.stamp.is_none() && node.pace == Pace::Prompt).is_empty()
+    }
+
     /// The nodes that may vote, in order of name.
     pub fn eligible(&self) -> Vec<Voter> {
         self.eligible_where(|_| true)
     }
 
-    /// Those of them that should. One that is late stays unless it holds the others up. If newcomers `must_catch_up`, each
-    /// must first have written down a stamp.
-    pub fn wanted(&self, quorum: &Quorum, must_catch_up: bool) -> Vec<Voter> {
+    /// Those of them that should. One that is late stays unless it holds the others up. A newcomer must first have written down a stamp,
+    /// so that a voter without one is known to have lost its disk.
+    pub fn wanted(&self, quorum: &Quorum) -> Vec<Voter> {
         let are_enough_prompt = quorum.is_majority(|name| self.is_prompt(name));
         self.eligible_where(|node| {
             let votes = quorum.sets().iter().any(|set| set.get(&node.voter.node).is_some());
             match node.pace {
-                Pace::Prompt => votes || node.stamp.is_some() || !must_catch_up,
+                Pace::Prompt => votes || node.stamp.is_some(),
                 _ => votes && are_enough_prompt,
             }
         })
