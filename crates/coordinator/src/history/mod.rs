@@ -151,10 +151,11 @@ pub struct History {
     is_recovering: bool,
     /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
     is_founding: bool,
-    /// Its [`HOME`] when this leader took over.
+    /// Its [`HOME`] and its [`LOCK`] when this leader took over.
     last_home: Option<Bytes>,
-    /// Whether this leader holds its [`LOCK`].
-    has_last_lock: bool,
+    last_lock: Option<String>,
+    /// Whether it is embedded, and has yet to be vouched for under this leader's lock.
+    has_new_lock: bool,
     took_over_at: Duration,
     /// When the last step began.
     stepped_at: Duration,
@@ -293,10 +294,8 @@ impl History {
             strangers: Strangers::default(),
             touch: Touch::new(contents),
             census: Census::default(),
-            has_last_lock: setting
-                .lock
-                .as_ref()
-                .is_some_and(|own| contents.get(LOCK).is_some_and(|it| it == own)),
+            last_lock: contents.get(LOCK).and_then(|text| serde_json::from_slice(text).ok()),
+            has_new_lock: false,
             setting,
             is_shared: false,
             is_founding: false,
@@ -317,6 +316,7 @@ impl History {
     /// original may still have its leader.
     pub fn note_store(&mut self, is_shared: bool, cx: &mut Context) {
         self.is_shared = is_shared;
+        self.has_new_lock = !is_shared && (self.last_lock.is_none() || self.last_lock != self.setting.lock);
         self.record_address(cx);
         let home =
             Bytes::from(serde_json::json!([self.setting.place.machine, self.setting.folder]).to_string());
@@ -453,9 +453,8 @@ impl History {
     }
 
     fn become_sound(&mut self, root: &mut Root, cx: &mut Context) {
-        if !self.is_shared && !std::mem::replace(&mut self.has_last_lock, true) {
-            let lock = self.setting.lock.clone();
-            cx.write(lock.map_or(Change::Delete(LOCK.into()), |lock| Change::Put(LOCK.into(), lock.into())));
+        if std::mem::take(&mut self.has_new_lock) {
+            cx.write(Change::Put(LOCK.into(), serde_json::json!(self.setting.lock).to_string().into()));
             // Whoever has this leader's lease can then show the last that it has been replaced, should that be started again.
             if root.latest_stamp().is_some() {
                 self.census.review(root);

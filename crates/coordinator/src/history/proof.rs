@@ -116,7 +116,7 @@ impl History {
 
     /// A lease proves something only then. The last leader of an embedded catalogue may live on with a store of its own.
     fn has_deposed_last_leader(&self) -> bool {
-        !self.is_recovering && (self.is_shared || (self.has_last_lock && self.loss().is_none()))
+        !self.is_recovering && !self.has_new_lock && (self.is_shared || self.loss().is_none())
     }
 
     /// Takes the catalogue to have gone back if a node has kept a later write than its last, and says whether it has. Once the leader
