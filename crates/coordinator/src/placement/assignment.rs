@@ -4,8 +4,12 @@
 //! ⌈shards / nodes⌉. A dead node's shards have copies on only a few partners, which could not take them all.
 //! Each partner therefore passes one of its own shards to *that* shard's other holder, and so on from partner
 //! to partner: an augmenting path, as in bipartite matching. The work spreads and no shard crosses the network.
+//!
+//! Shards with neighbouring numbers have many edges between them. So every node begins with the run that it holds, and what
+//! it hands on or takes over is in one piece.
 
-use std::collections::VecDeque;
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, VecDeque};
 
 use super::{ByShard, NodeId, Ring};
 
@@ -26,11 +30,10 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     if shards >= nodes && (is_held || has_spot_nodes) {
         return in_runs;
     }
-    let mut matching = Matching { holders, assigned: vec![Vec::new(); nodes] };
-    let mut unplaced: Vec<_> = (0..shards).collect();
-    for quota in [shards / nodes, shards.div_ceil(nodes)] {
-        unplaced.retain(|&shard| !matching.place(shard, quota));
-    }
+    let quota = shards.div_ceil(nodes);
+    let mut matching = Matching { assigned: vec![Vec::new(); nodes], holders };
+    let mut unplaced = matching.keep_runs(quota);
+    unplaced.retain(|&shard| !matching.place(shard, quota));
     for shard in unplaced {
         matching
             .assigned
@@ -40,11 +43,7 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
             .push(shard);
     }
     matching.employ_idle();
-    let mut assignment = vec![NodeId(0); shards];
-    for (assigned, &node) in matching.assigned.iter().zip(&ring.nodes) {
-        assigned.iter().for_each(|&shard| assignment[shard] = node);
-    }
-    assignment
+    matching.into_runs().into_iter().map(|position| ring.nodes[position]).collect()
 }
 
 /// Each shard's first holder, if those are evenly loaded. They are while a snapshot is being loaded, and its load's layout
@@ -71,6 +70,46 @@ struct Matching {
 }
 
 impl Matching {
+    /// Gives each position the runs of shards that it holds, the longest first, up to its quota. Returns the other shards.
+    fn keep_runs(&mut self, quota: usize) -> Vec<usize> {
+        let mut held = vec![Vec::new(); self.assigned.len()];
+        for (shard, holders) in self.holders.iter().enumerate() {
+            holders.iter().for_each(|&position| held[position].push(shard));
+        }
+        let mut runs = Vec::new();
+        for (position, shards) in held.iter().enumerate() {
+            runs.extend(shards.chunk_by(|a, b| a + 1 == *b).map(|run| (position, run)));
+        }
+        runs.sort_by_key(|(_, run)| Reverse(run.len()));
+        let mut unplaced = BTreeSet::from_iter(0..self.holders.len());
+        for (position, run) in runs {
+            for shard in run {
+                if self.assigned[position].len() < quota && unplaced.remove(shard) {
+                    self.assigned[position].push(*shard);
+                }
+            }
+        }
+        unplaced.into_iter().collect()
+    }
+
+    /// The position of each shard. Where neighbouring shards have the same holders, each of those gets its share in one piece,
+    /// beside the rest of its run.
+    fn into_runs(self) -> Vec<usize> {
+        let mut positions = vec![0; self.holders.len()];
+        for (position, assigned) in self.assigned.iter().enumerate() {
+            assigned.iter().for_each(|&shard| positions[shard] = position);
+        }
+        let mut start = 0;
+        for alike in self.holders.chunk_by(|a, b| a.len() == b.len() && a.iter().all(|it| b.contains(it))) {
+            let end = start + alike.len();
+            let before = start.checked_sub(1).map(|shard| positions[shard]);
+            let holds_next = |position| self.holders.get(end).is_some_and(|next| next.contains(&position));
+            positions[start..end].sort_by_key(|&it| (Some(it) != before, holds_next(it), it));
+            start = end;
+        }
+        positions
+    }
+
     /// Searches breadth first for a chain of hand-overs that ends at a position under its quota.
     fn place(&mut self, shard: usize, quota: usize) -> bool {
         // For each position reached: the shard that it would take, and the position that would give it up.

@@ -106,6 +106,30 @@ fn the_busiest_node_has_little_more_than_the_mean_before_and_after_a_loss_at_any
 }
 
 #[test]
+fn after_a_loss_most_shards_stay_with_their_nodes_and_in_runs() {
+    for nodes in [16, 128, 300] {
+        let held = fresh(nodes, nodes);
+        let before = assign(&held, &ring(0..nodes, nodes));
+        for lost in [1, nodes / 3, nodes - 1] {
+            let survivors = ring((0..nodes).filter(|&i| i != lost), nodes);
+            for held in [held.clone(), replicas(&held, &survivors, 2)] {
+                let after = assign(&held, &survivors);
+                let moved = before.iter().zip(&after).filter(|(was, is)| was != is).count();
+                let runs = after.chunk_by(|a, b| a == b).count();
+                println!(
+                    "{nodes} nodes without {lost}: {moved} of {} shards move, in {runs} runs",
+                    held.len()
+                );
+                assert!(
+                    moved * 5 <= held.len() && runs * 3 <= nodes * 5,
+                    "{nodes}: {moved} moved, {runs} runs"
+                );
+            }
+        }
+    }
+}
+
+#[test]
 fn a_node_that_holds_nothing_computes_even_if_the_others_could_share_all_shards() {
     let assignment = assign(&fresh(16, 16), &ring(0..17, 17));
     assert_eq!(counts(&assignment).len(), 17);
