@@ -10,7 +10,7 @@
 //! - [`crashes`]: what was running when a node failed;
 //! - [`departures`]: drains, and when a node may leave;
 //! - [`losses`]: the end of a wait for machines that are down;
-//! - [`precautions`]: checkpoints ahead of faults that are expected;
+//! - [`precautions`]: checkpoints ahead of faults that are expected, and [`restarts`]: turns for work in a rolling restart;
 //! - [`history`]: what waits until the catalogue is known to lack no write;
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
@@ -54,6 +54,7 @@ mod pieces;
 mod precautions;
 mod refusals;
 mod repeated_loads;
+mod restarts;
 mod restless;
 mod sides;
 mod slow;
@@ -121,6 +122,8 @@ pub struct Cluster {
     checks_invariants: bool,
     activity: Activity,
     precautions: precautions::Precautions,
+    /// While nodes are being restarted, and work has not had its turn.
+    stall: Option<restarts::Stall>,
     /// The attempts whose answers wait for repair.
     held_commits: BTreeSet<RunId>,
     reviewed_at: Duration,
@@ -178,6 +181,7 @@ impl Cluster {
             restless: config.is_restless.then(|| Restless::new(config.seed ^ term.0)),
             checks_invariants: config.checks_invariants,
             precautions: Default::default(),
+            stall: None,
             held_commits: BTreeSet::new(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
@@ -266,6 +270,7 @@ impl Cluster {
         self.record_activity();
         self.record_loads();
         self.record_splits();
+        self.review_stall();
         self.consider_hedging();
         self.reconcile_standings();
         self.review_held_commits();

@@ -88,7 +88,7 @@ impl Cluster {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
                     self.runs.note_sound_link(node, peer);
                 }
-                if self.members.note_probe(node, &peer, reached) {
+                if self.members.note_probe(node, &peer, reached, &mut self.cx) {
                     self.reconcile_standings();
                     self.members.probe_from_spot_nodes(&mut self.cx);
                 }
@@ -125,6 +125,7 @@ impl Cluster {
             self.fail_node(earlier);
         }
         let node = self.members.join(session, hello, &self.tables.root, &mut self.cx);
+        self.consider_holding_back(node);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();

@@ -133,7 +133,9 @@ impl Cluster {
     }
 
     pub(super) fn forget_leaving(&mut self, node: NodeId) {
-        self.precautions.leaving.remove(&node);
+        if self.precautions.leaving.remove(&node).is_some() {
+            self.note_announced_stop(node);
+        }
     }
 
     /// Has every pass save, because this leader is about to stop. Returns the time by which to ask [`Self::has_saved`].

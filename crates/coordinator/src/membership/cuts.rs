@@ -2,50 +2,119 @@
 //!
 //! A pass needs every pair of its members connected, so one end of each cut is left out of the ring. Its copies
 //! still count, and clients still read from it, as does repair if it has the last copy of a shard. It returns when a probe gets through.
+//!
+//! A cut between two racks joins too many pairs to probe them all. So a *survey* finds the nodes that are cut from either end
+//! of one pair. If both are several, they are taken for the two *sides* of one cut, and one side sits out.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ids::NodeId;
 
-/// Pairs of nodes that are both up, of which the first cannot reach the second.
 #[derive(Default)]
-pub struct Cuts(BTreeSet<(NodeId, NodeId)>);
+pub struct Cuts {
+    /// Pairs of nodes that are both up, of which the first cannot reach the second.
+    links: BTreeSet<(NodeId, NodeId)>,
+    /// By the cut that each began with, the sizes of a survey's sides when it last found a cut. They are kept as links heal,
+    /// or the side that works could become the smaller one.
+    surveys: BTreeMap<(NodeId, NodeId), [usize; 2]>,
+}
 
 impl Cuts {
     /// Records the outcome of a probe, and says whether it was news.
     pub fn record(&mut self, from: NodeId, to: NodeId, reached: bool) -> bool {
-        if reached { self.0.remove(&(from, to)) } else { self.0.insert((from, to)) }
+        let is_news = if reached { self.links.remove(&(from, to)) } else { self.links.insert((from, to)) };
+        if is_news && reached {
+            self.forget_healed_surveys();
+        } else if is_news {
+            for ends in Vec::from_iter(self.surveys_with(from, to)) {
+                self.surveys.insert(ends, self.sides(ends).map(|side| side.len()));
+            }
+        }
+        is_news
+    }
+
+    /// Notes that a cut is to be surveyed, unless it is itself what a survey has found.
+    pub fn begin_survey(&mut self, from: NodeId, to: NodeId) -> bool {
+        let is_new = self.surveys_with(from, to).next().is_none();
+        self.surveys.extend(is_new.then_some(((from, to), [1, 1])));
+        is_new
     }
 
     pub fn remove_node(&mut self, node: NodeId) {
-        self.0.retain(|&(from, to)| from != node && to != node);
+        self.links.retain(|&(from, to)| from != node && to != node);
+        self.surveys.retain(|&(from, to), _| from != node && to != node);
+        self.forget_healed_surveys();
     }
 
     pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
+        self.links.is_empty()
     }
 
     pub fn contains(&self, from: NodeId, to: NodeId) -> bool {
-        self.0.contains(&(from, to))
+        self.links.contains(&(from, to))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (NodeId, NodeId)> + Clone {
-        self.0.iter().copied()
+        self.links.iter().copied()
     }
 
-    /// Chooses nodes to leave out until no cut joins two of the rest: a greedy vertex cover. `machines` has the
+    /// The surveys that a link is a part of.
+    fn surveys_with(&self, from: NodeId, to: NodeId) -> impl Iterator<Item = (NodeId, NodeId)> {
+        self.surveys.keys().copied().filter(move |ends| ends.0 == from || ends.1 == to)
+    }
+
+    fn forget_healed_surveys(&mut self) {
+        self.surveys.retain(|ends, _| self.links.iter().any(|link| ends.0 == link.0 || ends.1 == link.1));
+    }
+
+    /// The nodes that cannot reach `to`, and those that `from` cannot reach. One that is both is on neither side.
+    fn sides(&self, (from, to): (NodeId, NodeId)) -> [BTreeSet<NodeId>; 2] {
+        let near = BTreeSet::from_iter(self.iter().filter(|link| link.1 == to).map(|link| link.0));
+        let far = BTreeSet::from_iter(self.iter().filter(|link| link.0 == from).map(|link| link.1));
+        let mut sides = [&near - &far, &far - &near];
+        // An end stays on its side for as long as it is cut from any node of the other.
+        sides[0].extend((!far.is_empty()).then_some(from));
+        sides[1].extend((!near.is_empty()).then_some(to));
+        sides
+    }
+
+    /// One side of each wide cut, each node with one of the other side. It is the smaller, unless that has `favoured` nodes or
+    /// the cluster cannot store without it.
+    pub fn sides_to_leave_out(
+        &self,
+        favoured: &BTreeSet<NodeId>,
+        can_store_without: impl Fn(&BTreeSet<NodeId>) -> bool,
+    ) -> BTreeMap<NodeId, NodeId> {
+        let mut left_out = BTreeMap::new();
+        for (&(from, to), sizes) in
+            self.surveys.iter().filter(|(_, sizes)| sizes.iter().all(|&size| size > 1))
+        {
+            let [near, far] = self.sides((from, to));
+            let out = BTreeSet::from_iter(left_out.keys().copied());
+            let choice = [(far, sizes[1], from), (near, sizes[0], to)]
+                .into_iter()
+                .filter(|(side, ..)| can_store_without(&(side | &out)))
+                .min_by_key(|(side, size, _)| (!side.is_subset(&out), !side.is_disjoint(favoured), *size));
+            if let Some((side, _, far_end)) = choice {
+                left_out.extend(side.into_iter().map(|node| (node, far_end)));
+            }
+        }
+        left_out
+    }
+
+    /// Adds nodes to those that are `left_out` until no cut joins two of the rest: a greedy vertex cover. `machines` has the
     /// machine of every node that is up, and the cluster needs `copies` machines with a node that `stores`. Each comes with
     /// the other end of the cut. Without one of the `lone_racks` all would be stored in one rack, so such a machine stays if
     /// only one other is cut from it. Otherwise the nodes with the least `blame` stay.
     pub fn cover<B: Ord>(
         &self,
+        mut left_out: BTreeMap<NodeId, NodeId>,
         machines: &BTreeMap<NodeId, &str>,
         stores: impl Fn(NodeId) -> bool,
         lone_racks: &BTreeSet<&str>,
         blame: impl Fn(NodeId) -> B,
         copies: usize,
     ) -> BTreeMap<NodeId, NodeId> {
-        let mut left_out = BTreeMap::new();
         let mut chosen = Vec::new();
         let is_cut_from_one = |machine: &&str| {
             let ends = self.iter().map(|(from, to)| [machines[&from], machines[&to]]);

@@ -95,7 +95,7 @@ impl Membership {
 
     /// Whether a node takes no new copies, but its copies are as good as any.
     pub fn holds_while_sitting_out(&self, node: NodeId) -> bool {
-        matches!(self.standing(node), Standing::Shunned | Standing::Quarantined)
+        matches!(self.standing(node), Standing::Shunned | Standing::Quarantined | Standing::HeldBack)
     }
 
     /// Whether copies may be in doubt although they are where they belong.

@@ -86,6 +86,7 @@ impl Membership {
             None if session.is_endangered => Standing::Endangered,
             None if self.bypassed.contains(&id) => Standing::Bypassed,
             None if node.record.draining => Standing::Draining,
+            None if session.is_held_back => Standing::HeldBack,
             None if node.is_quarantined(self.now) => Standing::Quarantined,
             None => Standing::Seated,
         }
@@ -131,10 +132,13 @@ impl Membership {
         let suspects = self.roster.iter().filter(|(_, node)| node.has_suspect_link);
         let suspects = BTreeSet::from_iter(suspects.map(|(id, _)| id));
         let blame = |node| (!favoured.contains(&node), suspects.contains(&node));
-        let cover = self.cuts.cover(&machines, stores, &self.lone_racks(), blame, self.copies);
-        let left =
-            Vec::from_iter(self.roster.up().filter(|&node| stores(node) && !cover.contains_key(&node)));
-        if favoured.is_empty() || self.roster.count_machines(&left) >= self.copies {
+        let can_store_without = |side: &BTreeSet<NodeId>| {
+            let left = Vec::from_iter(self.roster.up().filter(|node| stores(*node) && !side.contains(node)));
+            self.roster.count_machines(&left) >= self.copies
+        };
+        let sides = self.cuts.sides_to_leave_out(favoured, can_store_without);
+        let cover = self.cuts.cover(sides, &machines, stores, &self.lone_racks(), blame, self.copies);
+        if favoured.is_empty() || can_store_without(&cover.keys().copied().collect()) {
             return cover;
         }
         self.cover_of_cuts(&BTreeSet::new())

@@ -1,7 +1,7 @@
 //! Membership: which nodes exist, which are up, and which of those are given work.
 //!
 //! The [`Roster`] lists the nodes. Events only record evidence about them: what the [failure detector](detector) has found,
-//! the [cuts](cuts) between nodes, drains, quarantines and the nodes' [`health`]. One [`judgement`] turns that into a
+//! the [cuts](cuts) in their [`links`], drains, quarantines and the nodes' [`health`]. One [`judgement`] turns that into a
 //! [`Standing`] for each node, and one table says what each standing may do. The *ring* is the nodes that take work.
 //!
 //! [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
@@ -24,6 +24,7 @@ mod holders;
 mod hung;
 mod invariants;
 mod judgement;
+mod links;
 mod node;
 mod outages;
 mod quarantine;
@@ -77,7 +78,9 @@ pub struct Membership {
     cuts: Cuts,
     /// The nodes that stay in the ring in spite of their cuts, since work needs what only they have.
     favoured: BTreeSet<NodeId>,
-    next_spot_probe_at: Duration,
+    next_survey_at: Duration,
+    rounds_of_probes: usize,
+    committed_at: Duration,
     crashes: CrashLog,
     health: Health,
     /// Whether slow nodes stay in the ring, because some work does not fit without them.
@@ -157,6 +160,11 @@ impl Membership {
 
     pub fn bypassed(&self) -> &BTreeSet<NodeId> {
         &self.bypassed
+    }
+
+    /// When work last had something committed, or else when this leader took over.
+    pub fn committed_at(&self) -> Duration {
+        self.committed_at
     }
 
     pub fn is_assembled(&self) -> bool {
@@ -246,7 +254,9 @@ impl Membership {
             detector: FailureDetector::new(failure_timeout),
             cuts: Cuts::default(),
             favoured: BTreeSet::new(),
-            next_spot_probe_at: now,
+            next_survey_at: now,
+            rounds_of_probes: 0,
+            committed_at: now,
             crashes: CrashLog::default(),
             health: Health::default(),
             needs_slow_nodes: false,
@@ -305,7 +315,7 @@ impl Membership {
         cx.send(session, Order::Welcome(root.cluster(), self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);
-        self.probe_suspect_link(node, &hello.address, cx);
+        self.probe_suspect_link(node, cx);
         if !self.is_assembled {
             let down = self.roster.iter().filter(|(_, node)| node.session.is_none() && !node.is_spot());
             let missing_machines: BTreeSet<_> = down.map(|(_, node)| node.machine()).collect();
@@ -383,6 +393,7 @@ impl Membership {
 
     /// Forgives nodes their failures, because they have stayed up for long enough to commit something.
     pub fn note_commit(&mut self, nodes: &[NodeId]) {
+        self.committed_at = self.now;
         for &id in nodes {
             let node = self.roster.node_mut(id);
             node.interruptions = 0;
@@ -402,49 +413,15 @@ impl Membership {
         }
     }
 
-    /// Records whether one node reached another, and says whether that was news.
-    pub fn note_probe(&mut self, from: NodeId, peer: &Address, reached: bool) -> bool {
-        let Some(to) = self.roster.at(peer).filter(|&to| to != from) else { return false };
-        let is_news = self.cuts.record(from, to, reached);
-        if is_news {
-            let name = |node| self.roster.process(node).id.as_str();
-            warn!(from = name(from), to = name(to), reached, "a link has changed");
-            self.has_news = true;
-        }
-        is_news
+    /// Keeps a node that has just joined out of the ring, and has it seem down, until [`Self::end_holding_back`].
+    pub fn hold_back(&mut self, node: NodeId) {
+        self.roster.node_mut(node).session.as_mut().expect("it has just joined").is_held_back = true;
+        self.has_news = true;
     }
 
-    /// Has a node that has reconnected tried from another machine, in another rack if there is one. A link that loses large
-    /// packets passes its greeting and its heartbeats, and then no order, so work waits for it and meets no fault.
-    fn probe_suspect_link(&self, node: NodeId, address: &Address, cx: &mut Context) {
-        if !self.roster.get(node).is_some_and(|node| node.has_suspect_link) {
-            return;
-        }
-        let trusted = self.roster.fit().filter(|(_, other)| !other.has_suspect_link && !other.is_spot());
-        if let Some((prober, _)) = trusted.max_by_key(|(other, _)| self.spread([&node, other])) {
-            self.roster.send(prober, Order::Probe(address.clone()), cx);
-        }
-    }
-
-    /// Has every cut tried again.
-    pub fn probe_cuts(&self, cx: &mut Context) {
-        for (from, to) in self.cuts.iter() {
-            let peer =
-                self.roster.get(to).and_then(|node| node.session.as_ref()).expect("a cut's ends are up");
-            self.roster.send(from, Order::Probe(peer.address.clone()), cx);
-        }
-    }
-
-    /// Once a cut leaves no ordinary machine to spare, has the spot nodes try those that are left. Spot machines are often
-    /// cut off together, and work would find that out for one after another, at two timeouts apiece.
-    pub fn probe_from_spot_nodes(&mut self, cx: &mut Context) {
-        if self.cuts.is_empty() || self.ring.machines() > self.copies || self.now < self.next_spot_probe_at {
-            return;
-        }
-        self.next_spot_probe_at = self.now + self.failure_timeout;
-        let (ordinary, spot) = self.ring.nodes().split_at(self.ring.ordinary_nodes().len());
-        for address in self.roster.addresses(ordinary) {
-            spot.iter().for_each(|&node| self.roster.send(node, Order::Probe(address.clone()), cx));
+    pub fn end_holding_back(&mut self) {
+        for session in self.roster.iter_mut().filter_map(|(_, node)| node.session.as_mut()) {
+            self.has_news |= std::mem::take(&mut session.is_held_back);
         }
     }
 

@@ -17,6 +17,8 @@ use crate::tables::records::NodeRecord;
 
 /// What `status` says of a node whose disk hangs, and what the node is told when it asks to join.
 pub(super) const DISK_HANGS: &str = "its disk has stopped answering";
+const HELD_BACK: &str =
+    "it has restarted, and is up as soon as the work that the restarts have held up has had a turn";
 /// How long a node is kept out of the ring after its disk's first fault. Each further one doubles it, up to a point.
 const QUARANTINE: Duration = Duration::from_secs(15);
 /// After this many interruptions in a row a node is quarantined like a bad disk. Otherwise one that fails as often
@@ -79,6 +81,8 @@ pub(super) struct Session {
     pub is_endangered: bool,
     /// Whether it has been told that it is [ready](phantom_protocol::Order::Ready).
     pub is_ready: bool,
+    /// Whether it is to wait while work has a turn in a rolling restart.
+    pub is_held_back: bool,
     /// Why it counts as slow, if it does.
     pub slow: Option<Finding>,
     pub slow_since: Duration,
@@ -147,6 +151,7 @@ impl Node {
             withholds_since: hello.stock.is_withholding.then_some(now),
             is_endangered: hello.stock.is_endangered,
             is_ready: false,
+            is_held_back: false,
             slow: None,
             slow_since: Duration::ZERO,
             disk_fault: None,
@@ -244,14 +249,19 @@ impl Node {
         let session = self.session.as_ref()?;
         let cut = cut_from.map(|other| format!("it is cut off from {other}"));
         let danger = || session.is_endangered.then(|| "its disk has damage that it cannot mend".into());
-        cut.or_else(|| session.quarantined_for.clone()).or_else(danger)
+        let turn = || (self.standing == Standing::HeldBack).then(|| HELD_BACK.into());
+        cut.or_else(turn).or_else(|| session.quarantined_for.clone()).or_else(danger)
     }
 
     /// `cut_from` is the name of the other end of the cut for which it sits out.
     pub fn status(&self, cut_from: Option<&str>) -> NodeStatus {
         NodeStatus {
             process: Process { spot: self.is_spot(), ..self.record.process.clone() },
-            state: match self.session.as_ref().filter(|_| cut_from.is_none()) {
+            state: match self
+                .session
+                .as_ref()
+                .filter(|_| cut_from.is_none() && self.standing != Standing::HeldBack)
+            {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,

@@ -2,7 +2,7 @@
 
 use phantom_protocol::Order;
 
-use super::Membership;
+use super::{Membership, Standing};
 use crate::context::Context;
 use crate::tables::records::Record;
 
@@ -21,7 +21,7 @@ impl Membership {
         let lacks_machines = self.too_few_machines().is_some() || self.doubt_about_catalogue.is_some();
         let is_whole = self.is_assembled && !lacks_machines && !is_rebuilding(self);
         let awaits_holders = (self.expects_copies() || !self.awaited_nodes().is_empty()) && is_missing();
-        for (_, node) in self.roster.iter_mut() {
+        for (_, node) in self.roster.iter_mut().filter(|(_, node)| node.standing != Standing::HeldBack) {
             // A node that has its data must not hold up the start of those that the cluster waits for.
             let is_ready = match node.record.awaits_repair {
                 true => is_whole && !awaits_holders,

@@ -17,6 +17,8 @@ pub enum Standing {
     Quarantined,
     /// The operator has asked it to leave, and the others can do without it.
     Draining,
+    /// It has been restarted, and seems down so that the next machine is not, while the others work.
+    HeldBack,
     /// It is out of the ring, and may not deliver what it lists, since its disk has failed or it is silent.
     Doubted,
     /// It is silent, and the others have begun the same work without it.
@@ -78,6 +80,7 @@ impl Standing {
             Self::Shunned     => (None,    None,    Sound,   true,  true),
             Self::Quarantined => (None,    None,    Sound,   true,  true),
             Self::Draining    => (None,    None,    Sound,   true,  true),
+            Self::HeldBack    => (None,    None,    Sound,   true,  true),
             Self::Doubted     => (None,    None,    Doubted, true,  true),
             Self::Bypassed    => (None,    Compute, Doubted, true,  false),
             Self::Endangered  => (None,    None,    Void,    true,  false),

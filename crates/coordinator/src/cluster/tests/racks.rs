@@ -145,9 +145,7 @@ fn an_absent_nodes_name_goes_to_its_folder_on_another_host_but_not_to_a_new_one(
     }
 }
 
-/// An open bug: see `journal/bugs/wide-cut-found-slowly.md`.
 #[test]
-#[should_panic = "the ring still spans the cut"]
 fn a_cut_between_two_large_racks_is_found_in_two_rounds() {
     let mut rig = Rig::new(20, None);
     let rack = |node: usize| node / 10;

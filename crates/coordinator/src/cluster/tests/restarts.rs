@@ -1,0 +1,124 @@
+//! Work goes on during a rolling restart.
+
+use super::*;
+use crate::membership::Standing;
+
+const NODES: usize = 24;
+/// Longer than a restart, which takes one.
+const SECONDS_TO_BUILD: u64 = 4;
+
+/// Nodes that take their time to build a layout, and that save when they are asked to.
+struct Night {
+    rig: Rig,
+    building_since: BTreeMap<RunId, Duration>,
+    computed_at: Duration,
+    longest_stall: Duration,
+}
+
+impl Night {
+    fn new() -> Self {
+        let mut rig = Rig::new(NODES, None);
+        rig.submit_to("g", vec![lone(0, "a")], 1);
+        rig.wait(5);
+        rig.held_builds = Some(Vec::new());
+        Self { computed_at: rig.now, rig, building_since: BTreeMap::new(), longest_stall: Duration::ZERO }
+    }
+
+    fn wait_a_second(&mut self) {
+        let rig = &mut self.rig;
+        rig.wait(1);
+        let is_built = |(_, report): &mut (usize, Report)| {
+            let Report::Run(run, _) = report else { unreachable!() };
+            (rig.now - *self.building_since.entry(*run).or_insert(rig.now)).as_secs() >= SECONDS_TO_BUILD
+        };
+        for (node, report) in Vec::from_iter(rig.held_builds.as_mut().unwrap().extract_if(.., is_built)) {
+            rig.tell(node, report);
+        }
+        let was_asked = !std::mem::take(&mut rig.asked_to_save).is_empty();
+        self.longest_stall = self.longest_stall.max(rig.now - self.computed_at);
+        let running = rig.cluster.view().running_passes().map(|(_, attempt)| attempt.run).next();
+        if let Some(run) = running {
+            self.computed_at = rig.now;
+            if was_asked {
+                rig.passes.retain(|&other, _| other == run);
+                rig.checkpoint(rig.now.as_secs(), rig.pass().1.into_keys());
+            }
+        }
+    }
+
+    fn is_up(&self, node: usize) -> bool {
+        self.rig.cluster.status().nodes[node].state == api::ProcessState::Up
+    }
+
+    fn stop(&mut self, node: usize) {
+        self.rig.tell(node, Report::Leaving);
+        while self.is_up(node) {
+            self.wait_a_second();
+        }
+    }
+
+    fn restart(&mut self, node: usize) {
+        self.stop(node);
+        self.wait_a_second();
+        self.rig.ready.clear();
+        self.rig.start(node);
+    }
+
+    /// Returns the node.
+    fn restart_until_one_is_held_back(&mut self) -> usize {
+        let is_held_back = |&node: &usize| {
+            self.restart(node);
+            !self.is_up(node)
+        };
+        (0..NODES).find(is_held_back).expect("no node was held back")
+    }
+}
+
+#[test]
+fn a_pass_has_turns_and_keeps_them_while_each_node_is_restarted_as_soon_as_the_last_is_up() {
+    let mut night = Night::new();
+    for node in (0..NODES).map(|place| place * 7 % NODES) {
+        night.restart(node);
+        for _ in 0..30 {
+            if !night.is_up(node) {
+                assert!(!night.rig.ready.contains(&node), "a supervisor would go on");
+                night.wait_a_second();
+            }
+        }
+        assert!(night.is_up(node));
+    }
+    assert!(night.longest_stall <= Duration::from_secs(15), "{:?}", night.longest_stall);
+    let resumed_from = night.rig.job(1).resumed_from;
+    assert!(resumed_from.len() >= 3 && resumed_from.is_sorted_by(|a, b| a < b), "{resumed_from:?}");
+}
+
+#[test]
+fn a_node_that_is_held_back_says_why_and_is_up_as_soon_as_the_work_has_ended() {
+    let mut night = Night::new();
+    let node = night.restart_until_one_is_held_back();
+    assert!(night.rig.cluster.status().nodes[node].left_out.as_ref().unwrap().contains("has had a turn"));
+    night.rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
+    night.wait_a_second();
+    assert!(night.is_up(node));
+    for node in 0..NODES {
+        night.restart(node);
+        assert!(night.is_up(node), "an idle cluster holds nobody back");
+    }
+}
+
+#[test]
+fn no_node_is_held_back_for_long_though_the_work_gets_nowhere() {
+    let mut night = Night::new();
+    let node = night.restart_until_one_is_held_back();
+    night.rig.wait(61);
+    assert!(night.is_up(node));
+}
+
+#[test]
+fn nodes_that_were_stopped_together_are_not_held_back() {
+    let mut night = Night::new();
+    (0..3).for_each(|node| night.stop(node));
+    night.rig.wait(10);
+    (0..3).for_each(|node| night.rig.start(node));
+    assert_eq!(night.rig.cluster.members.roster().whose(|it| it == Standing::Seated).count(), NODES);
+}

@@ -1,0 +1,73 @@
+//! A cut with many machines on each side is found by one round of probes, and the work goes on while it heals.
+
+use super::*;
+
+type IsCut<'a> = &'a dyn Fn(usize, usize) -> bool;
+
+const NODES: usize = 48;
+
+/// Has the nodes make the probes that the leader orders after an event, and no later ones. Returns how many.
+fn probe_once(rig: &mut Rig, event: impl FnOnce(&mut Cluster), is_cut: IsCut) -> usize {
+    event(&mut rig.cluster);
+    let orders = rig.cluster.reconcile().orders.into_iter();
+    let probes = Vec::from_iter(orders.filter_map(|(session, order)| {
+        let Order::Probe(peer) = order else { return None };
+        let from = rig.sessions.iter().position(|&it| it == session)?;
+        Some((from, (0..NODES).find(|&to| address(to) == peer)?))
+    }));
+    for &(from, to) in &probes {
+        rig.tell(from, Report::Probed(address(to), !is_cut(from, to)));
+    }
+    probes.len()
+}
+
+/// The ring, one round of probes after the first cut has been reported.
+fn ring_after(rig: &mut Rig, (from, to): (usize, usize), is_cut: IsCut) -> Vec<usize> {
+    let session = rig.sessions[from];
+    let probes = probe_once(rig, |cluster| cluster.hear(session, Report::Probed(address(to), false)), is_cut);
+    assert!(probes <= 2 * NODES, "{probes} probes");
+    ring(rig)
+}
+
+fn ring(rig: &Rig) -> Vec<usize> {
+    Vec::from_iter(rig.cluster.members.ring().nodes().iter().map(|node| node.0))
+}
+
+#[test]
+fn the_smaller_side_of_a_cut_sits_out_whichever_end_finds_it_and_whatever_the_labels() {
+    let is_few = |node: usize| node.is_multiple_of(3);
+    let many = Vec::from_iter((0..NODES).filter(|&node| !is_few(node)));
+    let both_ways = |from, to| is_few(from) != is_few(to);
+    let one_way = |from, to| is_few(from) && !is_few(to);
+    for (first, is_cut) in [((3, 4), &both_ways as IsCut), ((4, 3), &both_ways), ((3, 4), &one_way)] {
+        assert_eq!(ring_after(&mut Rig::new(NODES, None), first, is_cut), many, "{first:?}");
+    }
+}
+
+#[test]
+fn one_cut_link_or_one_node_that_reaches_nobody_costs_one_node() {
+    let link = |from, to| [(5, 9), (9, 5)].contains(&(from, to));
+    assert_eq!(ring_after(&mut Rig::new(NODES, None), (5, 9), &link).len(), NODES - 1);
+    for alone in [5, 9] {
+        let ring = ring_after(&mut Rig::new(NODES, None), (5, 9), &|from, to| from == alone || to == alone);
+        assert_eq!(ring, Vec::from_iter((0..NODES).filter(|&node| node != alone)));
+    }
+}
+
+#[test]
+fn the_side_that_works_is_not_interrupted_while_a_wide_cut_heals() {
+    for first in [(0, 40), (40, 0)] {
+        let mut rig = Rig::new(NODES, None);
+        rig.label(&Vec::from_iter((0..NODES).map(|node| usize::from(node >= 28))));
+        rig.wait(10);
+        // The larger rack has a copy of everything.
+        assert_eq!(ring_after(&mut rig, first, &|from, to| (from < 28) != (to < 28)), Vec::from_iter(0..28));
+        rig.submit_to("g", vec![lone(0, "a")], 1);
+        rig.wait(1);
+        for _ in 0..2 {
+            probe_once(&mut rig, |cluster| cluster.members.probe_cuts(&mut cluster.cx), &|_, _| false);
+        }
+        assert_eq!((ring(&rig).len(), rig.job(1).state), (NODES, JobState::Running));
+        assert!(rig.job(1).resumed_from.is_empty(), "{first:?}");
+    }
+}
