@@ -7,7 +7,7 @@ use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus
 use phantom_protocol::Snapshot;
 
 use super::uses::{Lack, lack_of};
-use super::{batches, results, snapshots, users};
+use super::{results, shares, snapshots, users};
 use crate::admission::{CheckedBatch, EarlierJobs, outdated};
 use crate::replication::Survey;
 use crate::rights::{self, Rights};
@@ -50,7 +50,7 @@ pub fn status(view: View, scheduler: &Scheduler, id: JobId) -> Result<JobStatus>
 /// A batch with only `user`'s share of it.
 pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId, user: Option<&str>) -> Result<Batch> {
     let batch = view.tables.jobs.batch(id)?;
-    let jobs = statuses(view, scheduler, batches::share(view, batch, user));
+    let jobs = statuses(view, scheduler, shares::share(view, batch, user));
     if jobs.is_empty() && user.is_some() {
         return Err(ErrorKind::Forbidden.because(format!("batch {id} is another user's")));
     }
@@ -58,13 +58,13 @@ pub fn batch_status(view: View, scheduler: &Scheduler, id: BatchId, user: Option
         id,
         graph: batch.graph.clone(),
         jobs,
-        removed: batches::removed(view, batch, user).jobs.into(),
+        removed: shares::removed(view, batch, user).jobs.into(),
     })
 }
 
 /// Whether at least `count` of `user`'s jobs in a batch have ended, or all have.
 pub fn has_ended(view: View, id: BatchId, user: Option<&str>, count: usize) -> Result<bool> {
-    let jobs = batches::share(view, view.tables.jobs.batch(id)?, user);
+    let jobs = shares::share(view, view.tables.jobs.batch(id)?, user);
     Ok(jobs.clone().filter(|job| job.end.is_some()).count() >= count.min(jobs.count()))
 }
 

@@ -10,6 +10,7 @@ pub mod presence;
 pub mod reports;
 pub mod reruns;
 pub mod results;
+mod shares;
 pub mod snapshots;
 pub mod user_loads;
 pub mod users;

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_storage::{Kind, Object};
 
-use super::inventory::{CommitCount, Entry};
+use super::entry::{CommitCount, Entry};
 use super::shared::NO_SNAPSHOT;
 use crate::ids::NodeId;
 

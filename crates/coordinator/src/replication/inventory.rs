@@ -15,11 +15,8 @@ use phantom_storage::{Object, ShardCopy, Stock, Want};
 
 use super::arrangement::{Arrangement, ArrangementId};
 use super::departure::{Departure, Evidence, family_of};
+use super::entry::{CommitCount, Entry};
 use crate::ids::NodeId;
-
-/// A point in the order of commits. A node's listing says nothing of objects committed after it was asked for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, PartialOrd)]
-pub struct CommitCount(u64);
 
 #[derive(Default)]
 pub struct Inventory {
@@ -33,26 +30,6 @@ pub struct Inventory {
     /// For each node that is down, if this leader has heard it.
     departures: BTreeMap<NodeId, Departure>,
     commits: CommitCount,
-}
-
-/// The copies of one object.
-pub struct Entry {
-    /// The snapshot beside whose shards the object is stored.
-    pub snapshot: RunId,
-    pub arrangement: Arc<Arrangement>,
-    /// How many tasks have sought a shard of it since its copies last changed.
-    pub fruitless_tasks: u32,
-    committed: CommitCount,
-    /// Whether repair has failed to join its damaged copies, as they now are, into whole ones.
-    is_unjoinable: bool,
-}
-
-impl Entry {
-    fn rearrange(&mut self, arrangement: Arc<Arrangement>) {
-        self.arrangement = arrangement;
-        self.fruitless_tasks = 0;
-        self.is_unjoinable = false;
-    }
 }
 
 /// One of each arrangement that is in use.

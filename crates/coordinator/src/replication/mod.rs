@@ -7,6 +7,7 @@
 
 mod arrangement;
 mod departure;
+mod entry;
 mod inventory;
 mod repair;
 mod shared;
@@ -21,7 +22,8 @@ use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
 pub use self::departure::Evidence;
-use self::inventory::{CommitCount, Entry, Inventory};
+use self::entry::{CommitCount, Entry};
+use self::inventory::Inventory;
 use self::repair::{PlannedTask, RepairPlan};
 use self::shared::{NO_SNAPSHOT, Shared};
 pub use self::survey::Survey;

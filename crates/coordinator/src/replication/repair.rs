@@ -11,7 +11,7 @@ use phantom_storage::{Object, Want};
 use phantom_transport::Address;
 
 use super::arrangement::{Arrangement, ArrangementId};
-use super::inventory::Entry;
+use super::entry::Entry;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Standing};
 use crate::placement::ByShard;

@@ -11,7 +11,7 @@ use phantom_storage::Object;
 use super::Replication;
 use super::arrangement::ArrangementId;
 use super::departure::{Evidence, family_of};
-use super::inventory::Entry;
+use super::entry::Entry;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
 

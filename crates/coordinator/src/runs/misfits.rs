@@ -13,8 +13,6 @@ use super::memory::budget;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster};
 use crate::placement::Ring;
-use crate::sizing;
-use crate::view::View;
 
 /// Each try costs a layout or a load, and every machine may have another size.
 const MOST_FLOORS: usize = 4;
@@ -22,9 +20,9 @@ const MOST_FLOORS: usize = 4;
 /// That some work does not fit on a floor.
 #[derive(Clone, Copy, Debug)]
 pub struct Misfit {
-    floor: u64,
+    pub floor: u64,
     /// What it needs on each node there, and so at least on each of fewer nodes.
-    bytes: u64,
+    pub bytes: u64,
 }
 
 impl Misfit {
@@ -65,53 +63,21 @@ impl Misfits {
 #[derive(Debug)]
 pub struct Refit {
     pub snapshot: RunId,
-    job: JobId,
-    misfit: Misfit,
+    pub job: JobId,
+    pub misfit: Misfit,
     /// Whether the layout itself has not fitted, which holds for every job on the snapshot.
-    is_for_layout: bool,
-    floor: u64,
-}
-
-impl Refit {
-    /// What is left to try for a job that has not fitted.
-    pub fn after(view: View, job: JobId, misfit: Misfit) -> Option<Self> {
-        let snapshot = view.tables.jobs[job].snapshot;
-        let graph = &view.tables.snapshots.get(snapshot)?.graph;
-        // A layout lacks the smallest nodes of its floor if there were no shards left for them.
-        let misfit = Misfit {
-            floor: misfit.floor.min(in_force(view, snapshot).map_or(u64::MAX, |refit| refit.floor)),
-            ..misfit
-        };
-        let mut misfits = view.runs.floors.misfits.get(&job).cloned().unwrap_or_default();
-        misfits.add(misfit);
-        let has_room = |floor, ring: &Ring| sizing::layout(graph, ring.nodes().len()).build_peak <= floor;
-        Some(Self {
-            snapshot,
-            job,
-            misfit,
-            is_for_layout: false,
-            floor: misfits.next_floor(view.members, has_room)?,
-        })
-    }
-
-    /// What is left to try for a snapshot whose layout has not fitted. If nothing is, only because one job has ruled floors out
-    /// for its own size, the error is that job, which must fail alone.
-    pub fn after_layout(view: View, snapshot: RunId, misfit: Misfit) -> Result<Self, Option<JobId>> {
-        let owner = in_force(view, snapshot).map(|refit| refit.job);
-        let job = owner.or_else(|| view.open_jobs_on(snapshot).first().copied()).ok_or(None)?;
-        let refit = Self::after(view, job, misfit).ok_or(view.runs.floors.large_jobs.get(&job).copied())?;
-        Ok(Self { is_for_layout: true, ..refit })
-    }
+    pub is_for_layout: bool,
+    pub floor: u64,
 }
 
 /// On which floors snapshots are laid out.
 #[derive(Default)]
 pub struct Floors {
-    misfits: BTreeMap<JobId, Misfits>,
+    pub misfits: BTreeMap<JobId, Misfits>,
     /// The jobs that have not fitted beside some layout.
-    large_jobs: BTreeSet<JobId>,
+    pub large_jobs: BTreeSet<JobId>,
     /// By snapshot. Each holds for as long as its job is open.
-    refits: BTreeMap<RunId, Refit>,
+    pub refits: BTreeMap<RunId, Refit>,
 }
 
 impl Floors {
@@ -123,13 +89,4 @@ impl Floors {
         self.misfits.entry(refit.job).or_default().add(refit.misfit);
         self.refits.insert(refit.snapshot, refit);
     }
-}
-
-/// The nodes that a snapshot's next layout over the ring is to have.
-pub fn ring_for(view: View, snapshot: RunId) -> Ring {
-    view.members.ring_from(in_force(view, snapshot).map_or(0, |refit| refit.floor))
-}
-
-fn in_force(view: View<'_>, snapshot: RunId) -> Option<&Refit> {
-    view.runs.floors.refits.get(&snapshot).filter(|refit| view.tables.jobs.is_open(refit.job))
 }

@@ -10,10 +10,11 @@ use phantom_protocol::memory::mebibytes;
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::measurements::{Measurements, Shape};
+use super::refits::ring_for;
 use crate::ids::{LayoutId, NodeId};
 use crate::placement::Ring;
 use crate::queries::presence::Presence;
-use crate::runs::misfits::{Misfit, Refit, ring_for};
+use crate::runs::misfits::{Misfit, Refit};
 use crate::runs::{Layout, memory};
 use crate::view::View;
 use crate::{placement, sizing};

@@ -11,7 +11,7 @@
 //!   in ahead of all this;
 //! - [`passes`] and [`resuming`]: which jobs form a new pass, and how an interrupted one goes on, using [`lanes`], [`leeway`],
 //!   [`portions`], [`slots`] and [`waits`];
-//! - [`layouts`]: which layouts are built and dropped.
+//! - [`layouts`]: which layouts are built and dropped, and [`refits`]: on which nodes, if some are too small.
 //!
 //! If the obstacle is running work, [`room`] says what may start meanwhile, and whether there is to be a [`suspension`].
 //! When no candidate is left, idle machines may [`help`] the passes that still run. After much [`growth`] of the ring, all of them move.
@@ -46,6 +46,7 @@ mod plan;
 mod portions;
 mod queue;
 mod reasons;
+mod refits;
 mod resuming;
 mod room;
 mod round;
