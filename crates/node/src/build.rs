@@ -4,6 +4,7 @@
 //! either straight after a load or after fetching them from their replicas.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use phantom_engine::replicate_records;
@@ -89,6 +90,7 @@ pub fn start(snapshot: &Snapshot, peers: &Peers) -> Result<Builder, Fault> {
 fn finish(run: &Run, order: &Build, builder: Builder) -> Result<LocalGraph, Fault> {
     let layout = Arc::new(builder.finish(&affordable_workers(&run.node)).map_err(no_room)?);
     run.node.workers.release_memory();
+    run.node.layouts_built.fetch_add(1, Relaxed);
     debug!("a layout is built");
     let shards = order.snapshot.row_ends.iter().zip(&*order.peers.ranks);
     let row_ends = shards.filter(|&(_, &rank)| rank as usize == order.peers.rank).map(|(ends, _)| ends).sum();

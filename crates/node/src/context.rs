@@ -1,7 +1,7 @@
 //! A node's settings, and the parts of it that outlive a session.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -18,6 +18,7 @@ use crate::backlog::Backlogs;
 use crate::cache::Cache;
 use crate::health::LongestStall;
 use crate::keeping::Keeping;
+use crate::kept_layouts::KeptLayouts;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::outlet::Destinations;
@@ -75,6 +76,8 @@ pub struct Context {
     pub backlogs: Backlogs,
     pub reshaping: Reshaping,
     pub open_loads: OpenLoads,
+    pub kept_layouts: KeptLayouts,
+    pub layouts_built: AtomicU64,
     pub input_turns: Mounts,
     pub destinations: Destinations,
     pub computing_runs: ComputingRuns,
@@ -135,6 +138,8 @@ impl Context {
             is_ready: AtomicBool::default(),
             witness: Witness::new(),
             keeping: Keeping::default(),
+            kept_layouts: KeptLayouts::default(),
+            layouts_built: AtomicU64::default(),
             is_leaving: Default::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),

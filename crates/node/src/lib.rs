@@ -43,6 +43,7 @@ mod inherited;
 mod inputs;
 mod join;
 mod keeping;
+mod kept_layouts;
 mod leader;
 mod load;
 mod local_graph;
@@ -188,6 +189,11 @@ impl Node {
     /// Whether it was ever told to resume a pass from a checkpoint of another build, or of another pass.
     pub fn has_refused_a_checkpoint(&self) -> bool {
         self.0.has_refused_a_checkpoint.load(Relaxed)
+    }
+
+    /// How many layouts it has built, as opposed to having them still when they were ordered.
+    pub fn layouts_built(&self) -> u64 {
+        self.0.layouts_built.load(Relaxed)
     }
 
     /// A blob and its checksum, if it is of those that are made on demand.

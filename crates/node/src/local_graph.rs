@@ -28,6 +28,7 @@ impl LocalGraph {
 
     /// Shares a layout that has no records yet, under another account of its snapshot's pieces.
     pub fn of_snapshot(&self, snapshot: Arc<Snapshot>) -> Self {
-        Self { snapshot, peers: self.peers.clone(), layout: self.layout.clone(), records: None, ..*self }
+        let (peers, layout) = (self.peers.clone(), self.layout.clone());
+        Self { snapshot, peers, layout, census: self.census, fetched_bytes: 0, records: None }
     }
 }

@@ -1,7 +1,7 @@
 //! One session with the leader: orders come in, each becomes a task, and reports go out.
 //!
-//! Every task that a session starts ends with it, and so do its layouts. The leader treats a broken session as a
-//! failure of the node, so nothing but the disk needs to outlive one.
+//! Every task that a session starts ends with it, since the leader treats a broken session as a failure of the node. Its
+//! layouts are [kept](crate::kept_layouts), in case they are ordered again.
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -201,8 +201,9 @@ impl Session {
             Order::Build(id, order) => {
                 // The snapshot's load may have built it, and may have ended since the leader gave this order.
                 let of_ended_load = self.graphs.get(&order.snapshot.id).and_then(|cell| cell.lock().clone());
-                let mut of_loads = self.node.open_loads.layouts().into_iter().chain(of_ended_load);
-                let built = of_loads.find(|graph| graph.satisfies(&order));
+                let of_loads = self.node.open_loads.layouts().into_iter().chain(of_ended_load);
+                let built =
+                    of_loads.chain(self.node.kept_layouts.take_all()).find(|graph| graph.satisfies(&order));
                 let cell = self.graphs.entry(id).or_default().clone();
                 self.start(id, |run| async move {
                     let graph = match built {
@@ -245,6 +246,7 @@ impl Session {
             Order::Delete(objects) => {
                 for snapshot in objects.iter().filter(|object| object.kind == Kind::Snapshot) {
                     self.node.cache.forget(RunId(snapshot.run));
+                    self.node.kept_layouts.forget(RunId(snapshot.run));
                     self.node.reshaping.shelves.forget(RunId(snapshot.run));
                 }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
@@ -326,6 +328,7 @@ impl Session {
     where
         F: Future<Output = Result<Event, Fault>> + Send + 'static,
     {
+        drop(self.node.kept_layouts.take_all());
         let node = self.node.clone();
         let reports = self.reports.clone();
         reports.report_processor_time();
@@ -343,6 +346,12 @@ impl Session {
             probe::investigate(&node, &reports, &fault);
         });
         self.runs.insert(id, RunHandle::new(task, holders, self.node.stopped_runs.clone()));
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.node.kept_layouts.keep(self.graphs.values().filter_map(|cell| cell.lock().clone()));
     }
 }
 

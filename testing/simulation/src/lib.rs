@@ -30,6 +30,7 @@ mod greetings;
 mod history;
 mod host;
 mod keepers;
+mod large;
 mod links;
 mod loading;
 mod network;
@@ -75,6 +76,7 @@ pub use history::{
     tails_are_slow_to_fetch, wrong_clocks,
 };
 pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
+pub use large::{batch_across_a_wide_cut, layouts_outlive_a_leader};
 pub use links::{LinkFault, batches_despite};
 pub use loading::crash_during_load;
 pub use nights::night_storm;

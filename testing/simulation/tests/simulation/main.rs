@@ -6,6 +6,7 @@ mod copies;
 mod embedded;
 mod forgetting;
 mod greetings;
+mod large;
 mod links;
 mod racks;
 mod seeds;
