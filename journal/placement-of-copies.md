@@ -71,3 +71,19 @@ The group then did not span the ring, and the leader started builds for ever. Ev
 Storing each shard's two holders in the catalogue and marking a returning node as stale. It needs its own rules
 for an old disk, a wiped disk, bit rot, a half-finished repair and a restart of the whole cluster. With an
 inventory all five are one case: a node has what it shows.
+
+## Runs of shards after a loss
+
+The matching that assigns shards after a loss began from nothing, in the order of the shards. One loss among 128 machines moved 481 of 1,008 shards, and broke the line into 383 runs.
+On 16 nodes such an assignment had 8.5% more message slots than whole runs. The matching now begins with the longest runs that the nodes hold, and what one hands to another is in one piece.
+
+| machines | shards | moved | runs | the same once repair has made the lost copies |
+|---|---|---|---|---|
+| 16 | 128 | 20 | 23 | 10, in 24 runs |
+| 128 | 1,008 | 128 | 183 | 63, in 179 |
+| 300 | 1,180 | 60 | 344 | 28, in 327 |
+
+`cargo test -p phantom-coordinator after_a_loss_most_shards -- --nocapture` counts these. The message slots were not measured again.
+
+One run a node is possible only if shards are fetched, since a shard's other copy is half the cluster away. The dead machine's neighbours would each fetch half a share or more while all
+the others wait, to save about a third of that 8.5%. So nothing is fetched, as before.
