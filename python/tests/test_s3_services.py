@@ -145,3 +145,23 @@ def test_a_glob_matches_objects_and_prefixes(s3: Any, cluster: phantom.Cluster) 
         assert cluster.load(f"glob{number}", f"s3://lake/t/{glob}").edges == edges, glob
     with pytest.raises(phantom.InvalidInput, match="matches nothing"):
         cluster.load("none", "s3://lake/t/*.parquet")
+
+
+def test_no_table_is_put_inside_another_in_a_bucket_that_lists_only_whole_folders(
+    s3: Any, cluster: phantom.Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    serve = S3Response.list_objects_v2
+
+    def as_a_directory_bucket(response: Any, *arguments: Any) -> Any:
+        if not response.querystring.get("prefix", ["/"])[0].endswith("/"):
+            return 400, {}, "<Error><Code>InvalidRequest</Code></Error>"
+        return serve(response, *arguments)
+
+    monkeypatch.setattr(S3Response, "list_objects_v2", as_a_directory_bucket)
+    job = cluster.graph("g").submit([{"name": "a", "algorithm": "cc"}])["a"]
+    job.export("s3://lake/directory")
+    s3.delete_object(Bucket="lake", Key="directory/a/_SUCCESS")
+    before = names(s3, "directory")
+    with pytest.raises(phantom.InvalidInput, match="this folder is a table"):
+        job.export("s3://lake/directory/a/inner")
+    assert names(s3, "directory") == before

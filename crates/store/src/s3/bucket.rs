@@ -128,7 +128,7 @@ impl Bucket for Remote {
         loop {
             let options = PaginatedListOptions {
                 delimiter: Some("/".into()),
-                max_keys: Some(count - paths.len()),
+                max_keys: Some(super::PAGE.min(count - paths.len())),
                 page_token,
                 ..PaginatedListOptions::default()
             };

@@ -86,11 +86,17 @@ impl Store for S3 {
     fn names(&self, folder: &str, prefix: &str, count: usize) -> io::Result<Vec<String>> {
         let Object { bucket, key } = Object::at(folder)?;
         let start = if key.is_root() { prefix.to_owned() } else { format!("{key}/{prefix}") };
-        wait(async move {
-            let paths =
-                Outage::ride_out(false, || bucket.first_paths(&start, count).map_err(explain)).await?;
-            Ok(paths.iter().map(name_of).collect())
-        })
+        let listed = wait(async move {
+            Outage::ride_out(false, || bucket.first_paths(&start, count).map_err(explain)).await
+        });
+        match listed {
+            // A directory bucket lists only whole folders, and a policy may allow no more than that.
+            Err(refusal) if !prefix.is_empty() && Outage::behind(&refusal).is_none() => {
+                let all = self.names(folder, "", usize::MAX)?;
+                Ok(all.into_iter().filter(|name| name.starts_with(prefix)).take(count).collect())
+            }
+            listed => Ok(listed?.iter().map(name_of).collect()),
+        }
     }
 
     fn narrow<'n>(&self, folder: &str, names: &[&'n str]) -> io::Result<Vec<&'n str>> {
