@@ -68,6 +68,8 @@ its place, with a valid `_SUCCESS`.
 | Owners in the catalogue | They would outlive the folders, and go back with a restore |
 | **An empty `.owner-USER` in each folder directly in a root** | It covers all that is below, goes with the folder, and needs only a listing on S3. A name can be taken by whoever comes first, unless the operator has reserved it |
 
+In S3 the file has since been [signed](bugs/export-folder-can-be-taken.md).
+
 ## The deposed leader that never came back
 
 Once in 368 faults, a leader that was deposed during an export did not return as a standby, and its log ended at "no longer

@@ -351,6 +351,16 @@ def test_a_prefix_in_an_export_root_belongs_to_the_first_user_who_exports_into_i
         assert keys(s3, "shared/") == before
         intruder.export("s3://graphs/shared/team-2")
 
+        own_mark = s3.get_object(Bucket="graphs", Key="shared/team-2/.owner-intruder")["Body"].read()
+        for folder in "team", "official":
+            for planted in b"", own_mark:
+                s3.put_object(Bucket="graphs", Key=f"shared/{folder}/.owner-intruder", Body=planted)
+                with pytest.raises(phantom.PhantomError, match="is not yours"):
+                    intruder.export(f"s3://graphs/shared/{folder}/tuesday")
+        cluster._command("give-folder", "s3://graphs/shared/team/", "intruder")
+        intruder.export("s3://graphs/shared/team/tuesday")
+        owner.export("s3://graphs/shared/team/wednesday")
+
 
 @pytest.mark.parametrize("drafts", [".spark-staging-1", ".hive-staging_hive_1", "__magic"])
 def test_the_drafts_of_a_partition_are_seen_at_the_root_of_its_table(s3, cluster, drafts):

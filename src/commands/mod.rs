@@ -14,6 +14,7 @@ pub mod edges;
 pub mod estimate;
 pub mod export;
 pub mod generate;
+pub mod give_folder;
 pub mod grants;
 mod held_signals;
 mod job_folders;

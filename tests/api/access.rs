@@ -19,6 +19,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
             json!({"key": "k", "name": "h", "source": {"files": {"edges": site.path("jobs.jsonl")}}})
         }
         "/v1/exports" => json!({"key": "k", "jobs": [id], "to": site.path("exports/bob")}),
+        "/v1/exports/folders" => json!({"path": site.path("exports/ann"), "user": "bob"}),
         "/v1/jobs/{id}/rows" => json!({"top": 1}),
         "/v1/jobs/{id}/trace" => json!({"key": "k", "to": 1}),
         "/v1/nodes/losses" | "/v1/nodes/give-up" => json!({"names": []}),
@@ -239,7 +240,13 @@ fn a_user_can_neither_remove_nor_forge_what_another_has_exported() -> Result<()>
     export(owner, "1 --join", "team/tuesday").succeed()?;
     // The operator can let a second user in.
     fs::write(site.path("exports/team/.owner-bob"), "")?;
-    export(intruder, "2", "team/monday").succeed().map(drop)
+    export(intruder, "2", "team/monday").succeed()?;
+    let give = |to: &str| site.command(site.operator.trim(), "give-folder").arg(site.path(to)).arg("bob");
+    for to in ["exports", "exports/official/monday", "private"] {
+        give(to).fail(&["directly in an export root"])?;
+    }
+    give("exports/official").succeed()?;
+    export(intruder, "2", "official/monday").succeed().map(drop)
 }
 
 #[test]

@@ -229,6 +229,8 @@ fn drive_the_rest(driver: &mut Driver) -> Result<()> {
     driver.ask("POST /v1/loads/{name}/cancel", &name)?;
     driver.ask("GET /v1/loads/failed", "")?;
     driver.ask("POST /v1/tokens/{user}", &name)?;
+    let folder = json!({"path": driver.site.path("exports/given"), "user": name});
+    driver.drive("POST /v1/exports/folders", "", folder)?;
     driver.drive("POST /v1/quotas", "", json!({"user": name, "limits": {"kept_jobs": u64::MAX}}))?;
     let pattern = "*n".repeat(128);
     let except = Vec::from_iter((0..2000).map(|number| number.to_string()));

@@ -41,6 +41,19 @@ pub struct ExportRequest {
     /// For a user, the export root that holds `to`. The server sets it too.
     #[serde(skip)]
     pub root: Option<String>,
+    /// For a user, what signs the marks on their folders. The server sets it too.
+    #[serde(skip)]
+    pub owner_key: [u8; 32],
+}
+
+/// Lets a user export into a folder, beside whoever already may.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportFolder {
+    /// A folder directly in an export root. It need not exist.
+    pub path: String,
+    /// Who gets it.
+    pub user: String,
 }
 
 /// How far an export has come. One that failed is an error.

@@ -270,6 +270,11 @@ impl Client {
         Ok(())
     }
 
+    /// Lets a user export into a folder of an export root.
+    pub async fn give_folder(&self, folder: &ExportFolder) -> Result<()> {
+        self.post("/v1/exports/folders", folder).await
+    }
+
     /// What a job cost.
     pub async fn job_report(&self, id: JobId) -> Result<JobReport> {
         self.get(&format!("/v1/jobs/{id}/report")).await

@@ -13,7 +13,7 @@ use phantom_api::{ErrorKind, Export, ExportRequest, JobId, Result};
 use phantom_delegate::tasks::{Abandon, Announce, Begin, Check, CreateDestination, Discard, Finish, Prepare};
 use phantom_delegate::{Agent, Delegates, Task};
 use phantom_protocol::{ExportFile, ExportPlan};
-use phantom_publish::owners;
+use phantom_publish::owners::{self, Owner, Taking};
 use phantom_publish::staging::{self, Folder, Outcome, TurnId};
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts};
@@ -125,7 +125,7 @@ impl Exporter {
     async fn write(&self, request: &ExportRequest) -> Result<()> {
         self.delegates.check_mount(&request.to, |task| self.here(task)).await;
         if let (Some(user), Some(root)) = (&request.user, &request.root) {
-            self.claim(user, root).await?;
+            self.claim(&Owner { user: user.clone(), key: request.owner_key }, root).await?;
         }
         let may_have_a_result = self.plan.tables.iter().any(|table| table.folder.shards > 0)
             || (request.check_only && self.plan.tables.len() > 1);
@@ -218,16 +218,16 @@ impl Exporter {
     }
 
     /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.
-    async fn claim(&self, user: &str, root: &str) -> Result<()> {
+    async fn claim(&self, owner: &Owner, root: &str) -> Result<()> {
         let folders = self.plan.tables.iter().map(|table| owners::top_folder(root, &table.folder.path));
         let shared =
             || ErrorKind::Forbidden.because(format!("all users share {root}; choose a folder in it"));
         for folder in folders.collect::<Option<BTreeSet<_>>>().ok_or_else(shared)? {
             let refusal = format!(
-                "{folder} is not yours; choose another folder, or have the operator create {}",
-                owners::mark(&folder, user)
+                "{folder} is not yours; choose another folder, or have the operator run `phantom give-folder {folder} {}`",
+                owner.user
             );
-            let claim = |folder| self.delegates.claim(folder, user, |task| self.here(task));
+            let claim = |folder| self.delegates.claim(folder, owner, Taking::IfFree, |task| self.here(task));
             if self.call_all(&[folder.as_str()], claim).await? != [true] {
                 return Err(ErrorKind::Forbidden.because(refusal));
             }

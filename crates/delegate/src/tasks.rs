@@ -114,9 +114,8 @@ impl Task for Survey {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Claim {
     pub(crate) folder: String,
-    pub(crate) user: String,
-    /// Whether it becomes theirs if it is missing or empty.
-    pub(crate) may_take: bool,
+    pub(crate) owner: owners::Owner,
+    pub(crate) taking: owners::Taking,
 }
 
 impl Task for Claim {
@@ -128,7 +127,7 @@ impl Task for Claim {
     }
 
     fn run(self) -> Result<bool, Error> {
-        owners::claim(&self.folder, &self.user, self.may_take)
+        self.owner.claim(&self.folder, self.taking)
     }
 }
 

@@ -98,6 +98,11 @@ impl Signer {
         Self { clock: Arc::new(clock), ..self }
     }
 
+    /// What signs the marks on a user's export folders. It says nothing of the key that signs names.
+    pub(crate) fn owner_key(&self, user: &str) -> [u8; 32] {
+        blake3::derive_key("phantom export folders v1", &[&self.key, user.as_bytes()].concat())
+    }
+
     fn now(&self) -> Duration {
         (self.clock)().unwrap_or_else(since_1970)
     }

@@ -1,8 +1,11 @@
 //! Resolves the paths that loads and exports name, and keeps users within their roots.
 
-use phantom_api::{Error, ErrorKind, Files, Result};
+use std::path::Path;
+
+use phantom_api::{Error, ErrorKind, ExportFolder, Files, Result};
 use phantom_delegate::Task;
 use phantom_delegate::tasks::{Admit, Locate};
+use phantom_publish::owners::{self, Owner, Taking};
 
 use crate::Server;
 use crate::access::Caller;
@@ -49,12 +52,50 @@ impl Server {
         })
     }
 
-    async fn resolve<T: Task>(&self, caller: &Caller, paths: &[String], task: T) -> Result<T::Output, Halt> {
-        let here = |task: T| async {
-            let resolved = self.limits.resolve(caller, paths.to_vec(), || task.run()).await;
-            resolved.map_err(phantom_store::Error::Busy)?
+    /// Lets a user export into a folder that lies directly in a root.
+    pub(crate) async fn give_folder(
+        &self,
+        caller: &Caller,
+        ExportFolder { path, user }: ExportFolder,
+    ) -> Result<()> {
+        check_destination(&path)?;
+        let failure = |error: phantom_store::Error| match error {
+            phantom_store::Error::Access { outage: None, .. } => ErrorKind::Invalid.because(error),
+            passing => ErrorKind::Unavailable.because(passing),
         };
-        match self.delegates.run(&task, here).await {
+        let paths = std::slice::from_ref(&path);
+        let locate = Locate(path.clone(), Some(self.export_roots.clone()));
+        let (found, _) =
+            self.delegates.run(&locate, |task| self.here(caller, paths, task)).await.map_err(failure)?;
+        let top = found.and_then(|(path, root)| {
+            owners::top_folder(&root?, &path).filter(|top| Path::new(top) == Path::new(&path))
+        });
+        let folder = top.ok_or_else(|| {
+            let roots = self.export_roots.describe();
+            ErrorKind::Invalid.because(format!("{path} does not lie directly in an export root ({roots})"))
+        })?;
+        self.delegates.check_mount(&folder, |task| self.here(caller, paths, task)).await;
+        let owner = Owner { key: self.signer.owner_key(&user), user };
+        let given =
+            self.delegates.claim(&folder, &owner, Taking::Always, |task| self.here(caller, paths, task));
+        match given.await.map_err(failure)? {
+            true => Ok(()),
+            false => Err(ErrorKind::Conflict.because(format!("{folder} did not keep the mark of its owner"))),
+        }
+    }
+
+    async fn here<T: Task>(
+        &self,
+        caller: &Caller,
+        paths: &[String],
+        task: T,
+    ) -> Result<T::Output, phantom_store::Error> {
+        let resolved = self.limits.resolve(caller, paths.to_vec(), || task.run()).await;
+        resolved.map_err(phantom_store::Error::Busy)?
+    }
+
+    async fn resolve<T: Task>(&self, caller: &Caller, paths: &[String], task: T) -> Result<T::Output, Halt> {
+        match self.delegates.run(&task, |task| self.here(caller, paths, task)).await {
             Ok((output, _)) => Ok(output),
             // A path that is missing gets the same answer as one that is forbidden, so users cannot probe the disk.
             Err(phantom_store::Error::Access { place, outage: None, .. }) => {

@@ -15,6 +15,7 @@ use futures::future::{BoxFuture, Shared, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
+use phantom_publish::owners::{Owner, Taking};
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::{MountTable, Mounts, SILENCE};
 use phantom_store::{Error, Moves, Outage, Reach};
@@ -156,17 +157,23 @@ impl Delegates {
         outcome.unwrap_or_else(|_| Err(Outage::error_at(&paths.join(", "), "it has stopped answering")))
     }
 
-    /// Whether `user` may write in `folder`, which lies directly in an export root. It becomes theirs if it is missing or empty.
-    pub async fn claim<F>(&self, folder: &str, user: &str, here: impl Fn(Claim) -> F) -> Result<bool, Error>
+    /// Whether `owner` may write in `folder`, which lies directly in an export root, after `taking` it if it was not yet theirs.
+    pub async fn claim<F>(
+        &self,
+        folder: &str,
+        owner: &Owner,
+        taking: Taking,
+        here: impl Fn(Claim) -> F,
+    ) -> Result<bool, Error>
     where
         F: Future<Output = Result<bool, Error>>,
     {
-        let claim = |may_take| Claim { folder: folder.to_owned(), user: user.to_owned(), may_take };
-        if self.run(&claim(false), &here).await?.0 {
+        let claim = |taking| Claim { folder: folder.to_owned(), owner: owner.clone(), taking };
+        if self.run(&claim(Taking::Never), &here).await?.0 {
             return Ok(true);
         }
         let _claiming = self.claiming.lock().await;
-        Ok(self.run(&claim(true), &here).await?.0)
+        Ok(self.run(&claim(taking), &here).await?.0)
     }
 
     /// Leaves an export's destination to a node if the leader lacks its mount. Writing there would not fail, but go to the leader's

@@ -124,9 +124,11 @@ async fn of_many_users_who_ask_at_once_exactly_one_gets_a_folder() {
     for round in 0..50 {
         let folder = &format!("{}/{round}", root.path().display());
         let here = |task: Claim| tokio::task::spawn_blocking(|| task.run()).map(Result::unwrap);
-        let users = Vec::from_iter((0..8).map(|user| format!("user-{user}")));
-        let granted =
-            futures::future::join_all(users.iter().map(|user| delegates.claim(folder, user, here))).await;
+        let users = Vec::from_iter((0..8).map(|user| Owner { user: format!("user-{user}"), key: [0; 32] }));
+        let granted = futures::future::join_all(
+            users.iter().map(|user| delegates.claim(folder, user, Taking::IfFree, here)),
+        )
+        .await;
         assert_eq!(granted.into_iter().map(Result::unwrap).filter(|&it| it).count(), 1);
     }
 }

@@ -2,12 +2,12 @@
 
 use axum::extract::{Query, State};
 use axum::{Extension, Json};
-use phantom_api::{Export, ExportRequest, Target};
+use phantom_api::{Export, ExportFolder, ExportRequest, Target};
 use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::graphs::check_absolute;
-use super::{Reply, Shared, Wait};
+use super::{Reply, Shared, Wait, check_name};
 use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
@@ -39,6 +39,7 @@ pub async fn export(
     check_absolute(&request.to)?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
+    request.owner_key = caller.user().map(|user| server.signer.owner_key(user)).unwrap_or_default();
     if service.has_exported(&request).await? {
         return Ok(Json(Export::Done));
     }
@@ -55,4 +56,19 @@ pub async fn export(
         service.export(request, wait.duration()).await
     };
     Ok(Json(body.memory.spend_on(export).await?))
+}
+
+/// Gives a user a folder in an export root. Operator only.
+#[utoipa::path(post, path = "/v1/exports/folders", request_body = ExportFolder, responses((status = OK)))]
+pub async fn give_folder(
+    State(server): Shared,
+    caller: Extension<Caller>,
+    body: Parsed<ExportFolder>,
+) -> Reply<()> {
+    caller.must_be_operator()?;
+    check_name("user", &body.value.user)?;
+    check_absolute(&body.value.path)?;
+    // Only the leader gives folders away, one at a time.
+    server.service.tokens().await?;
+    Ok(Json(server.give_folder(&caller, body.value).await?))
 }

@@ -112,6 +112,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
             routes!(exports::export),
             Bound { memory: 640 * MIB, ..Bound::SMALL }.taking(MAX_EXPORT_REQUEST_BYTES).waiting(),
         )
+        .with(routes!(exports::give_folder), Bound::SMALL)
         .into_router()
 }
 
