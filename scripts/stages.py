@@ -31,6 +31,7 @@ AUDITS = {
     "half-leaders": "--kinds half_leaders --faults 3",
     "half-links": "--kinds half_links --faults 2",
     "racks": "--kinds racks,comings_and_goings --faults 6 --racks 0,1,2,0,1 --habits groups",
+    "lost-catalogue": "--kinds lost_catalogue --faults 2 --age 172800 --habits exports",
     "loads": "--kinds loads --faults 3 --habits early --memory-mib 8192",
 }
 AUDITS_ON_LOOP_DEVICES = {
