@@ -185,11 +185,13 @@ def test_a_partition_may_give_the_ids(cluster: phantom.Cluster, tmp_path: Path) 
         payers(cluster, tmp_path)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="own-column-pruned-by-folder")
-def test_a_files_own_column_goes_before_a_folder_that_rules_it_out(
-    cluster: phantom.Cluster, tmp_path: Path
-) -> None:
+def test_folders_decide_a_column_that_only_some_files_have(cluster: phantom.Cluster, tmp_path: Path) -> None:
     for day, table in {1: rows(1, day=[2]), 2: rows(2)}.items():
         (tmp_path / f"day={day}").mkdir()
         pq.write_table(table, tmp_path / f"day={day}/a.parquet")
-    assert payers(cluster, tmp_path, "day = 2") == [1, 2]
+    assert payers(cluster, tmp_path, "day = 2") == [2]
+    for reaching_both in ["day = 1", "day <= 2"]:
+        with pytest.raises(phantom.InvalidInput, match="`day` disagrees with its folder"):
+            payers(cluster, tmp_path, reaching_both)
+    pq.write_table(rows(1, day=[1]), tmp_path / "day=1/a.parquet")
+    assert payers(cluster, tmp_path, "day = 1") == [1]

@@ -146,6 +146,7 @@ def test_an_id_equals_a_char_that_has_its_padding(
         "dst": "c",
         "id": "c",
         "edge_columns": "owner",
+        "types": {"id": "text"},
     }
     jobs = tmp_path / "jobs.jsonl"
     asked = [
@@ -159,8 +160,7 @@ def test_an_id_equals_a_char_that_has_its_padding(
         },
     ]
     jobs.write_text("\n".join(map(json.dumps, asked)))
-    with pytest.warns(match="`id` was left out"):
-        graph = cluster.load(name, **tables)
+    graph = cluster.load(name, **tables)
     batch = graph.submit(jobs)
     assert batch["own"].to_arrow()["id"].to_pylist() == ["a"]
     assert batch["paid"].to_arrow().sort_by("id")["id"].to_pylist() == ["a", "b"]

@@ -130,13 +130,14 @@ fn the_chung_lu_night_verifies() -> Result<()> {
 }
 
 #[test]
-fn id_in_a_filter_is_the_vertexs_id_even_if_another_column_has_that_name() -> Result<()> {
+fn id_in_a_filter_is_the_vertexs_id_if_the_load_has_given_up_another_column_of_that_name() -> Result<()> {
     let fixture = Fixture::start("--nodes 2 --threads 1")?;
     let edges = fixture.write("edges.csv", "src,dst\n1,2\n2,3\n")?;
     let vertices = fixture.write("vertices.csv", "id,account,age\n3,1,10\n2,2,20\n1,3,30\n")?;
-    let load = fixture.command("load g --id account").path("--edges", edges).path("--vertices", vertices);
-    let graph: serde_json::Value = load.json()?;
+    let load = |words| fixture.command(words).path("--edges", &edges).path("--vertices", &vertices);
+    let graph: serde_json::Value = load("load unsettled --id account").json()?;
     assert!(graph["warnings"].to_string().contains("`id` was left out"), "{graph}");
+    load("load g --id account --type id=text").succeed()?;
 
     let job = json!({"algorithm": "bfs", "sources_where": "id = 1", "where": "id < 3"});
     fixture.submit("g", &[job])?.arg("--wait").succeed()?;

@@ -64,6 +64,7 @@ pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry)
         row_pieces: Vec::new(),
         row_ends: Vec::new(),
         chunks: Vec::new(),
+        has_another_id: false,
         mirroring: Default::default(),
         shards: Vec::new(),
     };
@@ -226,6 +227,7 @@ mod tests {
             row_pieces: Vec::new(),
             row_ends: Vec::new(),
             chunks: Vec::new(),
+            has_another_id: false,
             mirroring: Default::default(),
             shards: vec![ShardSize(1, 4); shards],
         };

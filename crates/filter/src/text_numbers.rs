@@ -2,6 +2,7 @@
 //!
 //! A column of `$900` and `$1,200`, of `9,5` and `10,2`, or of `9:05` and `10:00` is text, in which each first one is the greater.
 //! Two plain numbers are left alone: they are text only because they are codes, or because their file or their user says so.
+//! But an amount may be text only because it is too long for any other kind, so a long one is checked against those of other lengths.
 
 use super::error::Error;
 use super::scalar::Operator;
@@ -10,6 +11,9 @@ use super::scalar::Operator;
 const MINUSES: [char; 4] = ['-', '−', '–', '('];
 const OTHER_MARKS: &str = ")+$€£¥₹% \u{a0}\u{202f}";
 const SPACERS: &str = "'’ \u{a0}\u{202f}";
+
+/// The fewest digits that an int64 may not hold.
+const LONG_AMOUNT: usize = 19;
 
 /// What a text may mean as a number.
 #[derive(Clone, Copy)]
@@ -34,7 +38,8 @@ impl Sizes {
 
     /// Checks that `value operator other` has the same outcome by letters as by size, where these are the sizes of `other`.
     pub fn check(self, column: &str, value: &[u8], operator: Operator, other: &[u8]) -> Result<(), Error> {
-        let Some(own) = Self::of(value).filter(|own| !(own.is_plain && self.is_plain)) else { return Ok(()) };
+        let may_be_codes = self.is_plain && (other.len() < LONG_AMOUNT || other.len() == value.len());
+        let Some(own) = Self::of(value).filter(|own| !(own.is_plain && may_be_codes)) else { return Ok(()) };
         let mut orders = own.readings.into_iter().zip(self.readings).filter_map(|(a, b)| a?.partial_cmp(&b?));
         if orders.all(|order| operator.accepts(order) == operator.accepts(value.cmp(other))) {
             return Ok(());
@@ -42,7 +47,7 @@ impl Sizes {
         let [value, other] = [value, other].map(String::from_utf8_lossy);
         Err(Error(format!(
             "`{column}` is text, and comparing '{value:.60}' with '{other:.60}' letter by letter could give a wrong answer; \
-             write numbers as plainly as -1234.5, and times of day as 09:05 or 21:05"
+             write numbers as plainly as -1234.5, and times of day as 09:05 or 21:05, or load long amounts with --type COLUMN=float"
         )))
     }
 }

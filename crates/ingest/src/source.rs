@@ -158,6 +158,11 @@ impl Source {
         with_plan!(self, plan => &plan.warnings)
     }
 
+    /// Whether its vertex table has a column `id` beside that of its ids.
+    pub fn has_another_id(&self) -> bool {
+        self.warnings().iter().any(|warning| warning.starts_with(phantom_tables::ID_LEFT_OUT))
+    }
+
     /// What must hold once all ids have been read.
     pub(crate) fn checks(&self) -> &Checks {
         with_plan!(self, plan => &plan.checks)

@@ -211,6 +211,7 @@ mod tests {
             row_pieces: Vec::new(),
             row_ends: Vec::new(),
             chunks: Vec::new(),
+            has_another_id: false,
             mirroring: Default::default(),
         };
         Filters::prepare(conditions.into(), &snapshot, Elsewhere::default()).prepared

@@ -34,6 +34,9 @@ pub struct Snapshot {
     /// By shard, how many chunks a property is reshaped into. It is empty if the shards store their chunks.
     #[serde(default)]
     pub chunks: Vec<u32>,
+    /// Whether its vertex table had a column `id` beside that of its ids, so that a job may mean either by that name.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_another_id: bool,
 }
 
 /// How many vertices a shard has, and how many pieces its ids and its body are stored as.
@@ -63,6 +66,7 @@ impl Snapshot {
             row_pieces,
             row_ends,
             chunks: summary.shards.iter().map(|shard| shard.chunks).collect(),
+            has_another_id: source.has_another_id(),
         }
     }
 

@@ -144,8 +144,9 @@ impl File {
 }
 
 /// Spark, Hadoop and editors leave `_SUCCESS`, `.crc` and the like beside the data. As in Spark, `_batch=7` is a partition.
+/// So is Snowflake's `_NULL_`.
 pub fn is_hidden(name: &str) -> bool {
-    name.starts_with('.') || (name.starts_with('_') && !name.contains('='))
+    name.starts_with('.') || (name.starts_with('_') && !name.contains('=') && name != "_NULL_")
 }
 
 /// The names such as `day=1` in a folder's `path`. Two paths to one folder give its files the same columns if these are equal.

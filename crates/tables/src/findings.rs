@@ -15,7 +15,7 @@ use crate::partitions::{Partitions, Pruning};
 use crate::spec::TYPE;
 use crate::split::{Format, bad_filter};
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, found};
-use crate::surveys::{MOST_COLUMN_BYTES, Needs, survey_table};
+use crate::surveys::{MOST_COLUMN_BYTES, Needs, Remarks, survey_table};
 use crate::{Error, Input, MissingHeader, SpecTable, hidden};
 
 /// What has been found of one table.
@@ -30,8 +30,7 @@ pub struct Findings<'a> {
     pub pruning: Pruning,
     /// Whether a text file of any table has shown Spark's escapes, or one of this table is named as Spark's are.
     pub has_seen_escapes: bool,
-    /// Whether a file of it that lacks a header has found one that it could share.
-    has_found_header: bool,
+    pub remarks: Remarks,
     /// The column that its `type` gives it, as if a file had that.
     edge_type: Option<(File, Found)>,
 }
@@ -86,7 +85,7 @@ impl<'a> Findings<'a> {
         let mut surveys = all.iter().flat_map(|it| &it.surveys);
         headers::refuse_numbers_beside_words(surveys.clone())?;
         if input.missing_header == Some(MissingHeader::Shared)
-            && !all.iter().any(|it| it.has_found_header)
+            && !all.iter().any(|it| it.remarks.has_found_header)
             && let Some(Survey { file, .. }) = surveys.find(|survey| lacks_header(survey))
         {
             let reason = "it has no header, and no file of its table has one with as many columns to share; name that file \
@@ -120,7 +119,7 @@ impl<'a> Findings<'a> {
             surveys: Vec::new(),
             pruning: Pruning::default(),
             has_seen_escapes: false,
-            has_found_header: false,
+            remarks: Remarks::default(),
             edge_type: table.edge_type.as_ref().map(|_| (File::unpinned(table.paths[0].clone(), 0), column)),
         })
     }
@@ -167,7 +166,13 @@ impl<'a> Findings<'a> {
         let respelled = if self.table.has_edges() { reading.respelled } else { &[] };
         let reading = Reading { ids: &self.ids, respelled, ..*reading };
         let is_read = self.is_read(input);
+        let is_settled = |name: &str| self.filter.as_ref().is_some_and(|filter| filter.asks_for_null(name));
+        let kept = input.edge_columns.iter().take(MOST_COLUMNS).map(String::as_str);
+        let kept = Vec::from_iter(
+            kept.filter(|name| self.table.has_edges() && !is_settled(name) && !self.overrides(name)),
+        );
         let needs = Needs {
+            kept: &kept,
             is_read: &is_read,
             needed: &needed_by(&self.filter),
             folders: &self.partitions.folders,
@@ -179,8 +184,8 @@ impl<'a> Findings<'a> {
         (self.surveys, self.pruning) =
             self.partitions.survey(listed, self.filter.as_ref(), &is_read, |kept| {
                 *room = before;
-                let (surveys, has_found_header) = survey_table(kept, &listed.files, &reading, &needs, room)?;
-                self.has_found_header = has_found_header;
+                let (surveys, remarks) = survey_table(kept, &listed.files, &reading, &needs, room)?;
+                self.remarks = remarks;
                 Ok(surveys)
             })?;
         Ok(())

@@ -1,4 +1,4 @@
-//! Files such as `_b.csv`, which Spark passes over and DuckDB reads.
+//! Files such as `_b.csv` and `_late/a.csv`, which Spark passes over and DuckDB reads.
 
 use std::collections::BTreeSet;
 
@@ -19,7 +19,7 @@ pub fn refuse_rows(
     reading: &Reading,
     folders: &Folders,
 ) -> Result<(), Error> {
-    let needs = Needs { is_read: &|_| false, needed: &[], folders, in_logs: BTreeSet::new() };
+    let needs = Needs { is_read: &|_| false, needed: &[], kept: &[], folders, in_logs: BTreeSet::new() };
     let has_rows = |Survey { file, format, rows, .. }: &Survey| {
         let lacks_header = matches!(format, Format::Csv(dialect) if !dialect.has_header);
         *rows > 0 && (!lacks_header || files.iter().any(|other| extension(other) == extension(file)))
@@ -28,7 +28,7 @@ pub fn refuse_rows(
         match survey_table(file, file, reading, &needs, &mut MOST_COLUMN_BYTES.clone()) {
             Err(error) if error.outage().is_some() => return Err(error),
             Ok((surveys, _)) if surveys.iter().any(has_rows) => {
-                let reason = "it has rows like its table's, but some readers pass over a name that starts with `_`; to load it, \
+                let reason = "it has rows like its table's, but some readers pass over a file or a folder whose name starts with `_`; to load it, \
                               rename it or give its path too, and to leave it out, choose the others with a glob such as '[!_]*'";
                 return Err(Error::at(&file[0], reason));
             }

@@ -24,6 +24,7 @@ mod globs;
 mod hidden;
 mod identity;
 mod ids;
+mod lacks;
 mod lake;
 mod late_jobs;
 mod listing;
@@ -138,7 +139,10 @@ impl std::str::FromStr for MissingHeader {
 }
 
 /// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
-pub const READERS_VERSION: u32 = 6;
+pub const READERS_VERSION: u32 = 7;
+
+/// How the warning begins of a plan that leaves out its vertex table's own `id`. Nobody can tell which column a job means by that name.
+pub const ID_LEFT_OUT: &str = "the column `id` was left out, because";
 
 /// The type of a graph's ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -20,6 +20,9 @@ use crate::{Input, globs, late_jobs};
 /// The extensions of formats that always have a header, even if nothing follows it.
 const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
 
+/// How the names begin of the folders in which writers keep their drafts and their logs.
+const BOOKKEEPING: &str = "_temporary _tmp _task_tmp _SCRATCH _impala_insert_staging _delta_ _change_data _spark_metadata _symlink_format_manifest _checkpoint _committed _started";
+
 /// Hadoop stands in for a folder in S3 with an empty object whose name ends in this.
 const FOLDER_MARKER: &str = "_$folder$";
 
@@ -126,7 +129,7 @@ impl Listing<'_> {
         self.passed_over.retain(|file| !self.numbers.contains_key(&identity(&file.path)));
         warnings.extend(self.passed_over.first().map(|first| {
             let count = self.passed_over.len();
-            format!("{first} was passed over, since its name starts with `_` ({count} such in all); rename it, or give its path too")
+            format!("{first} was passed over, since its name or its folder's starts with `_` ({count} such in all); rename it, or give its path too")
         }));
         let spellings = self.spellings.into_values().filter(|paths| paths.len() > 1);
         let spellings = spellings.map(|paths| paths.into_values().collect()).collect();
@@ -193,7 +196,17 @@ impl Listing<'_> {
             }
         }
 
-        self.passed_over.extend(files.iter().filter(|file| is_hidden_data(file.below(path))).cloned());
+        for file in &files {
+            // A walk on a disk only names a hidden folder. One that cannot be listed is passed over.
+            let is_folder = file.below(path).rsplit('/').next().is_some_and(may_hide_data)
+                && Path::new(&file.path).is_dir();
+            let inner = is_folder.then(|| {
+                phantom_store::of(&file.path).files_below(&file.path, &mut Walk::within(self.roots))
+            });
+            let inner = inner.and_then(Result::ok).unwrap_or_default();
+            self.passed_over
+                .extend(inner.iter().chain([file]).filter(|it| is_hidden_data(it.below(path))).cloned());
+        }
         files.retain(|file| !file.below(path).split('/').any(is_hidden));
         // Consoles stand in for folders with empty objects. Only a file on a disk has a stamp.
         files.retain(|file| file.len > 0 || file.stamp.is_some() || file.below(path).is_empty());
@@ -296,10 +309,15 @@ pub fn refuse_emptied(file: &File) -> Result<(), Error> {
     Err(Error::at(file, format!("{reason}; write it again or remove it")))
 }
 
-/// Whether a file at this path below its table's folder is hidden only by a `_` before a name such as `b.csv`.
+/// Whether a file at this path below its table's folder has a name such as `b.csv`, and is hidden only by a `_` before that or
+/// before a folder's.
 pub fn is_hidden_data(path: &str) -> bool {
-    let mut names = path.rsplit('/');
+    let mut hidden = path.split('/').filter(|name| is_hidden(name)).peekable();
     let is_data =
         |name: &str| name.split('.').skip(1).any(|part| ["csv", "tsv", "txt", "parquet"].contains(&part));
-    names.next().is_some_and(|name| name.starts_with('_') && is_data(name)) && !names.any(is_hidden)
+    hidden.peek().is_some() && hidden.all(may_hide_data) && path.rsplit('/').next().is_some_and(is_data)
+}
+
+fn may_hide_data(name: &str) -> bool {
+    name.starts_with('_') && is_hidden(name) && !BOOKKEEPING.split(' ').any(|start| name.starts_with(start))
 }

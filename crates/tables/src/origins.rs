@@ -141,11 +141,22 @@ impl Table {
             partitions,
             filter: _,
             chosen: _,
+            is_escape_given,
+            partly_in_folders: _,
             in_folders: _,
             shape,
         } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
-        Identity::of(&(kept, edge_rows, nulls, has_seen_escapes, doubts_points, partitions, shape))
+        Identity::of(&(
+            kept,
+            edge_rows,
+            nulls,
+            is_escape_given,
+            has_seen_escapes,
+            doubts_points,
+            partitions,
+            shape,
+        ))
     }
 
     fn how_read<'a>(&self, fields: impl Iterator<Item = &'a Field>) -> Vec<(&'a Field, bool)> {

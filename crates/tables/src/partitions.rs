@@ -1,7 +1,8 @@
 //! Rules a table's files out by the values that their [`Folders`] give them.
 //!
 //! A file that has a column of its own by that name keeps it. Otherwise its folder's value stands in every row. So a filter can
-//! rule files out before they are opened, unless some that it keeps turn out to have such a column.
+//! rule files out before they are opened, unless some that it keeps turn out to have such a column. Where only some files have
+//! it, the folders decide, and a file that is read must agree with its own.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
@@ -169,20 +170,33 @@ pub struct Filled {
     batches: Box<dyn Batches>,
     /// The number of each such column, and its one value.
     constants: Vec<(usize, Column)>,
+    /// The same for the columns that it has, and that must agree with its folder, each with its name.
+    claims: Vec<(usize, Column, String)>,
+    path: String,
 }
 
 impl Filled {
-    /// Fills those of the `fields` that have a `constant`.
+    /// Fills those of the `fields` that have a `constant`. One that the `file` has is compared with that, if it `must_agree`.
     pub fn wrap(
         batches: Box<dyn Batches>,
+        file: &File,
         fields: &[Field],
         constant: impl Fn(&Field) -> Result<Option<Column>, Error>,
+        must_agree: impl Fn(&Field) -> bool,
     ) -> Result<Box<dyn Batches>, Error> {
         let mut constants = Vec::new();
-        for (number, field) in fields.iter().enumerate().filter(|&(number, _)| !batches.has(number)) {
-            constants.extend(constant(field)?.map(|column| (number, column)));
+        let mut claims = Vec::new();
+        for (number, field) in fields.iter().enumerate() {
+            if !batches.has(number) {
+                constants.extend(constant(field)?.map(|column| (number, column)));
+            } else if must_agree(field) {
+                claims.extend(constant(field)?.map(|column| (number, column, field.name.clone())));
+            }
         }
-        Ok(if constants.is_empty() { batches } else { Box::new(Self { batches, constants }) })
+        if constants.is_empty() && claims.is_empty() {
+            return Ok(batches);
+        }
+        Ok(Box::new(Self { batches, constants, claims, path: file.path.clone() }))
     }
 }
 
@@ -190,6 +204,15 @@ impl Batches for Filled {
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
         let Some(mut columns) = self.batches.next_batch()? else { return Ok(None) };
         let rows = columns[0].len();
+        for (number, claim, name) in &self.claims {
+            if (0..rows).any(|row| columns[*number].get(row) != claim.get(0)) {
+                let reason = format!(
+                    "its column `{name:.200}` disagrees with its folder, which gives other files theirs; move its rows to \
+                     their folders, or give every file that column"
+                );
+                return Err(Error::at(&self.path, reason));
+            }
+        }
         for (number, constant) in &self.constants {
             columns[*number] = constant.take(repeat_n(Some(0), rows));
         }

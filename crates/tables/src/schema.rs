@@ -13,7 +13,7 @@ use crate::findings::Findings;
 use crate::ids::IdReading;
 use crate::spec::TYPE;
 use crate::survey::{Evidence, Found, by_name, sampled};
-use crate::{Error, Input, ambiguities, edge_columns};
+use crate::{Error, ID_LEFT_OUT, Input, ambiguities, edge_columns};
 
 /// What is read from one table's files beside its ids.
 pub struct Properties {
@@ -32,10 +32,13 @@ pub fn of_vertices(
         let (mut fields, skipped) = fields(input, table.offered())?;
         warnings.extend(left_out(&skipped));
         // In filters and results, `id` is the vertex's id, whatever the file calls that column.
-        if fields.extract_if(.., |field| column_of(field) == "id").count() > 0 {
+        if fields.extract_if(.., |field| column_of(field) == "id").count() > 0
+            && !input.types.contains_key("id")
+        {
             let ids = table.ids[0].name;
             warnings.push(format!(
-                "the column `id` was left out, because `id` stands for `{ids:.200}` in filters and results; rename it to keep it"
+                "{ID_LEFT_OUT} `id` stands for `{ids:.200}` in results; rename it to keep it, or pass --type id=text to let \
+                 filters call `{ids:.200}` so too"
             ));
         }
         offers.push(fields);

@@ -58,6 +58,9 @@ pub(crate) struct Table {
     pub edge_rows: EdgeRows,
     /// The columns whose kinds the user chose, in which alone a value may lose something, and the fields of decimals' digits.
     pub chosen: BTreeSet<String>,
+    /// Whether the user has said what a backslash means.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_escape_given: bool,
     /// Whether some text file of the input has shown Spark's escapes, or one of this table is named as Spark's are.
     pub has_seen_escapes: bool,
     /// The words for NULL in text.
@@ -68,6 +71,9 @@ pub(crate) struct Table {
     pub partitions: Folders,
     /// Those of them that no file of the edge table has.
     pub in_folders: BTreeSet<String>,
+    /// Those of them that only some files have. Those files must agree with their folders.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub partly_in_folders: BTreeSet<String>,
     /// Present if it is one table of a spec.
     pub shape: Option<Shape>,
 }
@@ -203,7 +209,9 @@ impl Split {
                 self.table.chosen.contains(&field.name),
             ),
         };
-        let batches = Filled::wrap(batches, &self.table.fields, constant)?;
+        let must_agree =
+            |field: &Field| self.entry().is_none() && self.table.partly_in_folders.contains(&field.name);
+        let batches = Filled::wrap(batches, &self.file, &self.table.fields, constant, must_agree)?;
         let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
         Ok((batches, self.table.filter.as_deref().map(bind).transpose().map_err(bad_filter)?))
     }
@@ -250,12 +258,14 @@ impl Table {
             ids: *ids,
             filter: filter.clone(),
             chosen: chosen.clone(),
+            is_escape_given: self.is_escape_given,
             has_seen_escapes: self.has_seen_escapes,
             nulls: nulls.clone(),
             doubts_points: doubts_points.clone(),
             edge_rows: self.edge_rows,
             partitions: self.partitions.clone(),
             in_folders: self.in_folders.clone(),
+            partly_in_folders: self.partly_in_folders.clone(),
             shape: None,
         }
     }

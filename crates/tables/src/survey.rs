@@ -77,7 +77,7 @@ pub struct Found {
 pub enum Evidence {
     /// The file says so.
     Declared(Kind),
-    /// The file declares decimals that have a fraction.
+    /// The file declares decimals that have a fraction, or that no int64 holds.
     Decimal(phantom_format::columns::decimal::Precision),
     /// The file declares floats of 32 bits or fewer.
     Float32,

@@ -8,6 +8,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 
 use crate::folders::Folders;
+use crate::lacks::Lacks;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, IdColumn, Reading, Survey, Weight, found};
 use crate::{Error, MissingHeader, csv, parquet};
@@ -32,25 +33,36 @@ pub struct Needs<'a> {
     pub is_read: &'a dyn Fn(&str) -> bool,
     /// The columns that a file with rows must have, unless its folder gives them.
     pub needed: &'a [&'a str],
+    /// The edge columns that are kept, unless the filter says what becomes of a row without one.
+    pub kept: &'a [&'a str],
     pub folders: &'a Folders,
     /// The columns of the tables with logs that are part of the table.
     pub in_logs: BTreeSet<&'a str>,
 }
 
+/// What only a table's files together show.
+#[derive(Default)]
+pub struct Remarks {
+    /// Whether a file that lacks a header has found one that it could share.
+    pub has_found_header: bool,
+    /// The columns that some files have, and that others take from their folders.
+    pub partly_in_folders: BTreeSet<String>,
+}
+
 /// Surveys those `files` that have anything in them. They are what a filter has left of the `listed`. What their columns take is
-/// subtracted from `room`. Also returns whether a file that lacks a header has found one that it could share.
+/// subtracted from `room`.
 pub fn survey_table(
     files: &[File],
     listed: &[File],
     reading: &Reading,
     needs: &Needs,
     room: &mut usize,
-) -> Result<(Vec<Survey>, bool), Error> {
+) -> Result<(Vec<Survey>, Remarks), Error> {
     let share = (SAMPLE_BYTES / files.len().max(1) as u64).max(64 << 10);
     let is_small = files.iter().map(|file| file.len).fold(0, u64::saturating_add) <= SAMPLE_BYTES;
     let sample_bytes = |file: &File| if is_small { share.max(file.len) } else { share };
     let mut folded = Folded::default();
-    let mut lacking = None;
+    let mut lacks = Lacks::new(needs);
     let mut id_places = BTreeMap::new();
     for some in files.chunks(SURVEY_THREADS) {
         for (file, outcome) in some.iter().zip(survey_each(some, reading, sample_bytes)?) {
@@ -69,7 +81,7 @@ pub fn survey_table(
                 let ids =
                     reading.ids.iter().filter(|id| needs.folders.text_of(&file.path, id.name).is_none());
                 check_names(file, survey.columns.iter().map(|column| &column.name), ids)?;
-                check_needed(&survey, survey.columns.iter().map(|column| &column.name), needs, &mut lacking);
+                lacks.note(&survey, survey.columns.iter().map(|column| &column.name));
             }
             if survey.rows == 0 && files.len() > 1 {
                 // pandas calls any column without values one of doubles.
@@ -101,17 +113,15 @@ pub fn survey_table(
     }
     for survey in &surveys {
         if let Format::Csv(dialect) = &survey.format {
-            check_needed(survey, dialect.names.iter(), needs, &mut lacking);
+            lacks.note(survey, dialect.names.iter());
         }
     }
-    // A column that no file has is a mistake in the filter, and is reported as one.
-    let is_known = |name| {
+    lacks.refuse(|name| {
         found(&surveys, name).next().is_some() || needs.folders.has(name) || needs.in_logs.contains(name)
-    };
-    match lacking.filter(|&(_, name)| is_known(name)) {
-        Some((file, name)) => Err(lacks_filtered(&file, name)),
-        None => Ok((surveys, has_found_header)),
-    }
+    })?;
+    let mut partly_in_folders = lacks.from_folders;
+    partly_in_folders.retain(|name| found(&surveys, name).next().is_some());
+    Ok((surveys, Remarks { has_found_header, partly_in_folders }))
 }
 
 /// The surveys of a few `files`, in order. A heavy one is made only when it is asked for.
@@ -178,21 +188,6 @@ pub fn lacks_filtered(place: &str, name: &str) -> Error {
          '\"{name}\" IS NULL OR …' to keep them, or '\"{name}\" IS NOT NULL AND …'"
     );
     Error::at(place, reason)
-}
-
-/// Notes the first file that has rows, and among whose `names` one of the `needed` is `lacking`.
-fn check_needed<'a, 'n>(
-    survey: &Survey,
-    names: impl Iterator<Item = &'a String> + Clone,
-    Needs { needed, folders, .. }: &Needs<'n>,
-    lacking: &mut Option<(String, &'n str)>,
-) {
-    if lacking.is_none() && survey.rows > 0 {
-        let is_in_folder = |name| folders.text_of(&survey.file.path, name).is_some();
-        let name =
-            needed.iter().find(|&needed| !names.clone().any(|name| name == needed) && !is_in_folder(needed));
-        *lacking = name.map(|&name| (survey.file.path.clone(), name));
-    }
 }
 
 #[derive(Default)]

@@ -51,6 +51,11 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     }
     let pivots = graph.filter(&vertices, |v| sources.contains(v) || degree(v).saturating_mul(count) > ends);
     let Min(first_other) = graph.reduce(&vertices, |v| Min(v.address()).only_if(!pivots.contains(v))).await?;
+    if question.window.is_some_and(|window| window > 0) && graph.has_spelled_dates().await? {
+        let reason = "its times are integers that spell dates, so `window` cannot measure them: 20260228 and 20260301 are 73 \
+                      apart; load that column with --type COLUMN=date or timestamp";
+        return Err(Error::Failed(reason.into()));
+    }
     let unit = if graph.time_kind() == Kind::Timestamp { 1_000_000 } else { 1 };
     let window = question.window.map(|window| window.saturating_mul(unit));
     let slices = graph.slices(window).await?;

@@ -20,6 +20,7 @@ pub fn check(
     let fields = snapshot.filterable();
     for text in job.filters() {
         let filter = Filter::parse(text).map_err(|error| error.to_string())?;
+        refuse_doubtful_id(filter.columns().contains(&"id"), snapshot)?;
         if !reads_a_result(filter.columns(), uses, &fields)
             .map_err(|reason| format!("bad filter: {reason}"))?
         {
@@ -32,6 +33,7 @@ pub fn check(
     for measure in Measure::parts(&algorithms.measures(job)) {
         let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
         let quantity = Quantity::parse(&measure).map_err(describe)?;
+        refuse_doubtful_id(quantity.columns().contains("id"), snapshot)?;
         if !reads_a_result(quantity.columns(), uses, &fields)? {
             quantity.bind(&fields, &snapshot.edge_fields).map_err(describe)?;
             continue;
@@ -43,6 +45,15 @@ pub fn check(
                 "there is no edge column `{name:.200}`; `phantom graphs` lists them, and a vertex's begins with `self.` or `other.`"
             ));
         }
+    }
+    Ok(())
+}
+
+fn refuse_doubtful_id(reads_id: bool, snapshot: &Snapshot) -> Result<(), String> {
+    if reads_id && snapshot.has_another_id {
+        return Err("`id` may mean the vertex's id, or the table's column `id`, which the load left out; load it again with \
+                    --type id=text if you mean the first, and rename that column if you mean the second"
+            .into());
     }
     Ok(())
 }

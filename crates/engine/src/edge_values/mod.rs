@@ -5,6 +5,7 @@
 
 mod map;
 mod slices;
+mod spelled_dates;
 mod timeline;
 mod within;
 

@@ -90,6 +90,24 @@ pub fn parse_year_first(text: &str) -> Option<i64> {
     })
 }
 
+/// Microseconds since 1970 of ISO 8601's basic form, `YYYYMMDD[[T]hhmmss[Z]]`. Only a column that is known to hold times is read so.
+pub fn parse_basic(text: &str) -> Option<i64> {
+    let (date, time) = text.split_at_checked(8)?;
+    let clock = time.strip_prefix('T').unwrap_or(time);
+    let clock = if time.is_empty() { "000000" } else { clock.strip_suffix('Z').unwrap_or(clock) };
+    let [y1, y2, y3, y4, m1, m2, d1, d2] = date.as_bytes().try_into().ok()?;
+    let [h1, h2, n1, n2, s1, s2] = clock.as_bytes().try_into().ok()?;
+    parse_usual(&[y1, y2, y3, y4, b'-', m1, m2, b'-', d1, d2, b' ', h1, h2, b':', n1, n2, b':', s1, s2])
+}
+
+/// Whether the digits of a `number` are a date of 1900 to 2199, perhaps with `hhmmss`.
+pub fn spells_a_date(number: i64) -> bool {
+    [1, 1_000_000].into_iter().any(|missing| {
+        let whole = number.saturating_mul(missing);
+        (19_000_101_000_000..22_000_000_000_000).contains(&whole) && parse_basic(&whole.to_string()).is_some()
+    })
+}
+
 /// As [`parse_timestamp`], and also for any year that is [printed](format_timestamp), such as `-0044` or `+10000`.
 pub fn parse_printed(text: &str) -> Option<i64> {
     let time = || NaiveDateTime::parse_from_str(text, "%Y-%m-%d %H:%M:%S%.f").ok();

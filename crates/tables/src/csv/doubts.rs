@@ -77,3 +77,22 @@ pub fn row_in_quotes(records: &Records, shape: &Shape) -> Option<String> {
 fn is_start_of_row(line: Line, width: usize, shape: &Shape) -> bool {
     line.fields.len() == width && line.has_integers(shape)
 }
+
+/// Where `text` first has two backslashes that do not begin Snowflake's NULL, `\\N`.
+#[inline]
+pub fn first_backslash_pair(text: &[u8]) -> Option<usize> {
+    let is_null = |at: usize| {
+        let is_in_word =
+            |byte: Option<&u8>| byte.is_some_and(|it| it.is_ascii_alphanumeric() || !it.is_ascii());
+        text.get(at + 2) == Some(&b'N') && !is_in_word(text[..at].last()) && !is_in_word(text.get(at + 3))
+    };
+    let first = memchr::memchr(b'\\', text)?;
+    memchr::memmem::find_iter(&text[first..], br"\\").map(|at| first + at).find(|&at| !is_null(at))
+}
+
+/// Whether a `field` has backslashes, and may have had each of them doubled. A path such as `\\server\share` has not.
+#[inline]
+pub fn has_only_paired_backslashes(field: &[u8]) -> bool {
+    first_backslash_pair(field).is_some()
+        && field.chunk_by(|a, b| a == b).all(|run| run[0] != b'\\' || run.len() % 2 == 0)
+}

@@ -105,6 +105,11 @@ impl Reader {
         self.table.has_seen_escapes && self.dialect.syntax.escape.is_none()
     }
 
+    /// Whether nothing says what a backslash outside quotes is. Snowflake and Postgres double it, and others do not.
+    fn doubts_bare_escapes(&self) -> bool {
+        !self.table.is_escape_given && !self.table.has_seen_escapes && self.dialect.syntax.escape.is_none()
+    }
+
     /// Whether the current record is a row, and not the header again where files have been joined.
     #[inline]
     fn is_row(&self) -> Result<bool, String> {
@@ -138,16 +143,20 @@ impl Reader {
                         --escape '\\', and if no file of this load is written so, --escape ''"
                 .to_owned());
         }
+        let is_doubled = |cell: Cell| !cell.quoted && doubts::has_only_paired_backslashes(cell.text);
+        if self.doubts_bare_escapes()
+            && self.positions.iter().flatten().any(|&at| is_doubled(records.cell(at)))
+        {
+            return Err(
+                "two backslashes may stand for one, as Snowflake and Postgres write them; if so, pass \
+                        --escape '\\', and if not, --escape ''"
+                    .to_owned(),
+            );
+        }
         let has_integers = !shape.integers.is_empty();
         let first_id = records.cell(self.id_positions[0]).text;
         if has_integers && first_id.first().is_none_or(u8::is_ascii_digit) {
             return Ok(true);
-        }
-        let is_marked = |cell: Cell| !cell.quoted && cell.text.starts_with(BYTE_ORDER_MARK);
-        if self.id_positions.iter().any(|&position| is_marked(records.cell(position))) {
-            return Err("an id starts with a byte order mark (U+FEFF), which the same id would lose at the start of a line; \
-                        remove it, or put the id in quotes everywhere if the mark is part of it"
-                .to_owned());
         }
         let Some(header) = &dialect.header_mark else { return Ok(true) };
         match header.is_of(records) {
@@ -194,12 +203,15 @@ impl Reader {
     /// Adds the plain rows that come next, a column at a time, and returns whether there were any. It stops before a row
     /// that [`is_row`](Self::is_row) might not pass, or that might be a comment or blank.
     fn push_run(&mut self, batch: &mut Batch) -> Result<bool, Error> {
-        let doubts_escapes = self.doubts_escapes();
+        let (doubts_escapes, doubts_bare_escapes) = (self.doubts_escapes(), self.doubts_bare_escapes());
         let Self { records, dialect, shape, starts, .. } = self;
         let left = self.end.saturating_sub(records.end).min(RUN_BYTES as u64) as usize;
         let text = records.peek()?;
         let text = &text[..left.min(text.len())];
-        let doubt = doubts_escapes.then(|| memchr::memchr(b'\\', text)).flatten();
+        let doubt = match doubts_escapes {
+            true => memchr::memchr(b'\\', text),
+            false => doubts_bare_escapes.then(|| doubts::first_backslash_pair(text)).flatten(),
+        };
         let mut run = Run::find(&text[..doubt.unwrap_or(text.len())], &dialect.syntax, shape.width, starts);
 
         let first_id = self.id_positions[0];
@@ -209,9 +221,6 @@ impl Reader {
             let last = Some(run.cell(row, shape.width - 1));
             dialect.header_mark.is_some_and(|mark| mark.may_end_in(last) || (0..shape.width).any(is_id_name))
         };
-        let may_be_marked = |run: &Run, row| {
-            self.id_positions.iter().any(|&at| run.cell(row, at).text.starts_with(BYTE_ORDER_MARK))
-        };
         let is_sure = |run: &Run, row| {
             let first = run.first_byte(row, 0);
             let may_be_remark = first.is_ascii_whitespace()
@@ -220,11 +229,7 @@ impl Reader {
             !may_be_remark
                 && match run.first_byte(row, first_id) {
                     b'0'..=b'9' if !shape.integers.is_empty() => true,
-                    _ => {
-                        !run.cell(row, first_id).text.is_empty()
-                            && !may_be_header(run, row)
-                            && !may_be_marked(run, row)
-                    }
+                    _ => !run.cell(row, first_id).text.is_empty() && !may_be_header(run, row),
                 }
         };
         let mut rows = 0;

@@ -17,6 +17,12 @@ use crate::{Error, memory};
 
 /// Windows programs put this before UTF-8, so it starts a later line too where files have been joined.
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+
+/// A byte order mark before a field without quotes counts as a space, since one at the start of a line may begin a joined file.
+#[inline(always)]
+pub fn without_mark(field: &[u8]) -> &[u8] {
+    field.strip_prefix(BYTE_ORDER_MARK).map_or(field, <[u8]>::trim_ascii_start)
+}
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
 pub const LONGEST_RECORD: u64 = 16 << 20;
 /// A longer record is read only while the process has memory for it.
@@ -276,7 +282,8 @@ impl Records {
                 self.read_line()?;
             }
         }
-        self.cells.push((from..from + self.text[from..written].trim_ascii_end().len(), false));
+        let end = from + self.text[from..written].trim_ascii_end().len();
+        self.cells.push((end - without_mark(&self.text[from..end]).len()..end, false));
         Ok(read)
     }
 

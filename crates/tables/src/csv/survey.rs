@@ -175,6 +175,14 @@ impl<'a> Surveyor<'a> {
     fn conclude(&self, mut sampler: Sampler, preface: &Preface) -> Result<Survey, Error> {
         let Self { file, reading, syntax, .. } = *self;
         let first = std::mem::take(&mut sampler.first);
+        if let Some(mark) = first.stray_control.filter(|_| sampler.rows == 0) {
+            let reason = format!(
+                "it has only one line, in which the character U+{:04X} may end rows; end them with line breaks, or if it is text, \
+                 put its field in quotes",
+                u32::from(mark)
+            );
+            return Err(Error::at(file, reason));
+        }
         let comments =
             preface.has_comments.then(|| self.open(0)).transpose()?.map(|records| (records, first.start));
         let header = match preface.is_matrix {
@@ -241,6 +249,8 @@ struct First {
     are_null: Vec<bool>,
     is_quoted: bool,
     mark: doubts::Mark,
+    /// The first character outside quotes that may stand for a line break.
+    stray_control: Option<char>,
     start: u64,
     end: u64,
 }
@@ -268,7 +278,15 @@ struct Sampler<'a> {
 impl<'a> Sampler<'a> {
     fn new(records: &Records, reading: &'a Reading) -> Self {
         let nulls = Nulls::in_samples(&reading.text.nulls);
+        // Hive parts the items of a list with the bytes that follow its delimiter.
+        let is_of_list = |mark: char| records.syntax.delimiter == 1 && ('\u{2}'..='\u{8}').contains(&mark);
+        let may_end_row = |&mark: &char| {
+            (mark.is_control() && mark != '\t' && !is_of_list(mark))
+                || matches!(mark, '\u{2028}' | '\u{2029}')
+        };
+        let mut bare = records.cells().filter(|cell| !cell.quoted);
         let first = First {
+            stray_control: bare.find_map(|cell| String::from_utf8_lossy(cell.text).chars().find(may_end_row)),
             fields: records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect(),
             are_null: records.cells().map(|cell| nulls.has(cell)).collect(),
             is_quoted: records.cells().all(|cell| cell.quoted),

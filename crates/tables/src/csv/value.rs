@@ -15,6 +15,8 @@ pub const LAST_DIGITS: &str = "its last digits";
 pub fn parse(text: &[u8], kind: Kind) -> Option<Value<'_>> {
     let string = || str::from_utf8(text).ok();
     let is_any = |words: [&str; 5]| words.iter().any(|word| text.eq_ignore_ascii_case(word.as_bytes()));
+    let micros =
+        || string().and_then(|text| time::parse_year_first(text).or_else(|| time::parse_basic(text)));
     let value = match kind {
         Kind::Text => (text.is_ascii() || string().is_some()).then_some(Value::String(text)),
         Kind::Bytes => Some(Value::String(text)),
@@ -24,10 +26,9 @@ pub fn parse(text: &[u8], kind: Kind) -> Option<Value<'_>> {
         Kind::Bool if is_any(["false", "0", "f", "no", "n"]) => Some(Value::Int(0)),
         Kind::Bool => None,
         Kind::Date => {
-            let midnight = time::parse_year_first(string()?).filter(|micros| micros % time::DAY == 0);
-            midnight.map(|micros| Value::Int(micros / time::DAY))
+            micros().filter(|micros| micros % time::DAY == 0).map(|micros| Value::Int(micros / time::DAY))
         }
-        Kind::Timestamp => time::parse_year_first(string()?).map(Value::Int),
+        Kind::Timestamp => micros().map(Value::Int),
     };
     value.or_else(|| spells_null(text).then_some(Value::Null))
 }

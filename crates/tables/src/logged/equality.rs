@@ -87,7 +87,8 @@ fn rows_among(
     }
     let reader = parquet::Reader::open(&Split { table: table.into(), ..split.clone() }, allowance)?;
     let mut numbers = reader.next_row() as u64..;
-    let mut batches = Filled::wrap(Box::new(reader), fields, |field| entry.constant(&split.file, field))?;
+    let constant = |field: &_| entry.constant(&split.file, field);
+    let mut batches = Filled::wrap(Box::new(reader), &split.file, fields, constant, |_| false)?;
     let mut rows = RowSet::new();
     let mut encoded = Vec::new();
     while let Some(columns) = batches.next_batch()? {

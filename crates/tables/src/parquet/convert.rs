@@ -149,7 +149,7 @@ pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) 
             TimeUnit::Nanosecond => unreachable!("they are read above"),
         }),
         (Type::Utf8, Kind::Text | Kind::Bytes) => strings(widen(array.as_string::<i32>()), kind)?,
-        (Type::Utf8, Kind::Date | Kind::Timestamp | Kind::Int | Kind::Bool) => parse_strings(array, kind)?,
+        (Type::Utf8, _) => parse_strings(array.as_string::<i32>().iter(), kind)?,
         (Type::Binary, Kind::Text | Kind::Bytes) => strings(widen(array.as_binary::<i32>()), kind)?,
         (Type::FixedSizeBinary(_), Kind::Text | Kind::Bytes) => {
             strings(array.as_fixed_size_binary().iter().collect(), kind)?
@@ -193,6 +193,9 @@ fn whole<T: ArrowPrimitiveType<Native: Into<i128>>>(
             Ok(Column::Float(numbers.unary(|value| value.into() as f64)))
         }
         Kind::Text => Ok(Column::Text(numbers.iter().map(|value| Some(value?.into().to_string())).collect())),
+        kind @ (Kind::Date | Kind::Timestamp) => {
+            parse_strings(numbers.iter().map(|value| Some(value?.into().to_string())), kind)
+        }
         kind => Err(unreadable(array, kind)),
     }
 }
@@ -228,7 +231,9 @@ fn not_whole(row: usize, value: f64) -> Misfit {
 fn too_wide(row: usize, value: impl Display) -> Misfit {
     Misfit {
         row,
-        reason: format!("is {value}, which is not an int64; read it as text with --string-ids or --type"),
+        reason: format!(
+            "is {value}, which is not an int64; read ids as text with --string-ids, and an amount with --type COLUMN=float"
+        ),
     }
 }
 
@@ -345,10 +350,13 @@ fn strings(array: LargeBinaryArray, kind: Kind) -> Result<Column, Misfit> {
 }
 
 /// Reads strings as a CSV file's fields would be read.
-fn parse_strings(array: &dyn Array, kind: Kind) -> Result<Column, Misfit> {
+fn parse_strings(
+    strings: impl Iterator<Item = Option<impl AsRef<str>>>,
+    kind: Kind,
+) -> Result<Column, Misfit> {
     let mut column = ColumnBuilder::new(kind);
-    for (row, text) in array.as_string::<i32>().iter().enumerate() {
-        let text = text.unwrap_or_default();
+    for (row, text) in strings.enumerate() {
+        let text = text.as_ref().map_or("", AsRef::as_ref);
         let wanted = || match kind {
             Kind::Date | Kind::Timestamp => format!("a {kind} that starts with its year"),
             _ => format!("of kind {kind}"),

@@ -1,6 +1,6 @@
 //! Reads a file's footer: its schema, its row groups, and who wrote it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use parquet::file::metadata::{
 use super::contain::{contain, damaged};
 use super::hints::Hint;
 use super::outline::Outline;
-use super::{convert, hints};
+use super::{convert, hints, wide_wholes};
 use crate::csv::sample::Sample;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Survey, Weight};
@@ -235,14 +235,24 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
         rows = rows.saturating_add(group_rows);
         bytes = bytes.saturating_add(group_bytes);
     };
+    let parsed_bytes = FOOTER_EXPANSION * footer.len() + outline.schema_bytes + outline.group_bytes();
     let hints = contain(file, || outline.visit_groups(add_group))?;
     let hints = hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(hints::read).unwrap_or_default();
+    let mut wide = BTreeSet::new();
+    if parsed_bytes <= LARGEST_SCHEMA && flat.values().any(|leaf| wide_wholes::may_be_wide(leaf)) {
+        if parsed_bytes > LIGHT_BYTES {
+            weight.allow_heavy(file)?;
+        }
+        wide = contain(file, || wide_wholes::names_in(&footer))?;
+    }
     let columns = schema.fields().iter().enumerate().map(|(number, field)| Found {
         name: field.name().clone(),
         kind: match field.data_type() {
             // Writers give this type to a column that has nothing in it to judge by.
             DataType::Null => Evidence::Sampled(Sample::default()),
-            &DataType::Decimal128(digits, scale @ 1..) | &DataType::Decimal256(digits, scale @ 1..) => {
+            &DataType::Decimal128(digits, scale) | &DataType::Decimal256(digits, scale)
+                if scale > 0 || wide.contains(field.name()) =>
+            {
                 Evidence::Decimal([digits, scale as u8])
             }
             DataType::Float16 | DataType::Float32 => Evidence::Float32,

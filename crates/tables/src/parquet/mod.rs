@@ -30,6 +30,7 @@ mod read;
 mod slicer;
 mod verbatim;
 mod wide_deltas;
+mod wide_wholes;
 mod write;
 
 pub use checksum::is_damaged;

@@ -284,20 +284,14 @@ fn rows_between_two_stray_quotes_are_refused() {
 
 #[test]
 fn an_id_does_not_lose_a_byte_order_mark_in_one_place_and_keep_it_in_another() {
-    assert_refused(&edges("src,dst\na,b\nb,\u{feff}c\n\u{feff}c,a\n").input(), "byte order mark");
+    let bare = rows(&edges("src,dst\na,b\nb,\u{feff}c\n\u{feff}c,a\n").input()).unwrap();
+    assert_eq!(bare, ["'a' 'b'", "'b' 'c'", "'c' 'a'"]);
     let spaced = format!("src, dst\n{0}b, \u{feff}c\n{0}", "a, b\n".repeat(100));
-    assert_refused(&edges(&spaced).input(), "byte order mark");
+    assert_eq!(rows(&edges(&spaced).input()).unwrap()[100], "'b' 'c'");
     let quoted = rows(&edges("src,dst\nc,\"\u{feff}c\"\n\"\u{feff}c\",c\n").input()).unwrap();
     assert_eq!(quoted, ["'c' '\u{feff}c'", "'\u{feff}c' 'c'"]);
     // These start with the same byte as the mark.
     assert_eq!(rows(&edges("src,dst\na,b\nｱ,ｲ\nb,ｱ\n").input()).unwrap().len(), 3);
-}
-
-#[test]
-#[should_panic = "it has lost its mark"]
-fn a_first_value_keeps_a_byte_order_mark_without_quotes() {
-    let read = rows(&edges("src,dst\na,b\n\u{feff}c,a\n").input()).unwrap();
-    assert!(read[1].contains('\u{feff}'), "it has lost its mark");
 }
 
 #[test]
