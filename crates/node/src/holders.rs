@@ -10,7 +10,7 @@ use futures::future::{BoxFuture, Either, select_ok};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Fault, Route};
 use phantom_runtime::memory::Precedence;
-use phantom_transport::{Address, Request, Server};
+use phantom_transport::{Address, Client, Request, Server};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
@@ -87,7 +87,32 @@ pub async fn call<R, T>(
 where
     R: Request<Response = Result<T, Fault>>,
 {
-    let reply = node.client.call_bulk(holder, request, bulk).await;
+    call_with(&node.client, holder, request, bulk).await
+}
+
+/// The same for a run, which [waits for a silent holder](Client::patient).
+pub async fn call_patiently<R, T>(
+    node: &Context,
+    holder: &Address,
+    request: &R,
+    bulk: &[Bytes],
+) -> Result<(T, Vec<Bytes>), Fault>
+where
+    R: Request<Response = Result<T, Fault>>,
+{
+    call_with(&node.client.patient(), holder, request, bulk).await
+}
+
+async fn call_with<R, T>(
+    client: &Client,
+    holder: &Address,
+    request: &R,
+    bulk: &[Bytes],
+) -> Result<(T, Vec<Bytes>), Fault>
+where
+    R: Request<Response = Result<T, Fault>>,
+{
+    let reply = client.call_bulk(holder, request, bulk).await;
     let (answer, bulk) = reply.map_err(|error| Fault::Network(Some(holder.clone()), error.to_string()))?;
     Ok((answer?, bulk))
 }

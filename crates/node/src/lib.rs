@@ -66,6 +66,7 @@ mod running;
 mod scan;
 mod session;
 mod shuffle;
+mod silences;
 mod split_writer;
 mod sum;
 mod topology;

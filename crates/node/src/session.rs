@@ -30,6 +30,7 @@ use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
 use crate::run::Run;
 use crate::running::{RunHandle, with_its_drivers};
+use crate::silences::Silences;
 use crate::{export, inherited, load, memory, pass, sum, upkeep};
 
 /// How a session ended.
@@ -133,6 +134,7 @@ struct Session {
     passes: BTreeMap<RunId, PassControls>,
     tasks: JoinSet<()>,
     deletions: mpsc::UnboundedSender<Vec<Object>>,
+    silences: Silences,
 }
 
 impl Session {
@@ -146,6 +148,7 @@ impl Session {
         let own_node = node.clone();
         tasks.spawn(async move { own_node.open_loads.expire_left(Term::of(epoch)).await });
         let mut session = Self {
+            silences: Silences::new(node.clone(), reports.clone()),
             node,
             reports,
             epoch,
@@ -167,6 +170,7 @@ impl Session {
             Order::Strained(is_strained) => {
                 self.node.network.stretch_silence_timeout(if is_strained { STRETCH } else { 1 });
             }
+            Order::Bear(is_borne) => self.silences.hear(is_borne),
             Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
                 let cell = self.graphs.entry(id).or_default().clone();

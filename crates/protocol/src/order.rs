@@ -24,6 +24,8 @@ pub enum Order {
     Heartbeat,
     /// Whether many nodes have recently been late, so that a peer's silence says less than it would.
     Strained(bool),
+    /// Whether to go on waiting, for the earliest [silence](crate::Report::Silent) that has had no answer.
+    Bear(bool),
     /// The last epoch is over, and every run with it. Layouts that were built stay.
     Epoch(Epoch),
     /// Load a snapshot, then build its layout under the same run.

@@ -130,6 +130,8 @@ pub enum Report {
     },
     /// Asks whether the [permit](phantom_api::Service::permit) of a download link still holds.
     Permit(String),
+    /// Asks whether its work should go on waiting for a node that has been silent to it for so long.
+    Silent(Address, Duration),
     /// News of a run.
     Run(RunId, Event),
     /// Ends a [repair task](crate::RepairTask): all that is on the disk now, and what went wrong, if anything did.

@@ -43,10 +43,6 @@ impl Pace {
         times.sort_unstable();
         if times.len() < 3 { HEDGE_DELAY } else { HEDGE_DELAY.max(LATENESS * times[times.len() / 2]) }
     }
-
-    pub(crate) fn has_answer_since(&self, time: Instant) -> bool {
-        self.0.lock().front().is_some_and(|&(at, _)| at > time)
-    }
 }
 
 /// One blob's race.

@@ -17,7 +17,7 @@ use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
 use tokio::time::Instant;
 
-use crate::race::{FETCHED_AT_ONCE, HEDGE_DELAY, Pace, Race};
+use crate::race::{FETCHED_AT_ONCE, Pace, Race};
 use crate::service::{self, Get, List, Operation, Verify};
 use crate::slices::{Arrivals, COPIED_AT_ONCE};
 use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
@@ -30,9 +30,6 @@ const BLOBS_PER_PACK: u64 = 32_768;
 /// For how long a holder that has been overtaken is asked last. It may be cut off from this node alone, which the leader does
 /// not know, and would otherwise delay every blob.
 const ASKED_LAST_FOR: Duration = Duration::from_secs(10);
-
-/// How often a blob is asked for in all, while others arrive.
-const FETCH_TRIES: u32 = 4;
 
 /// A node's access to all stores in the cluster, its own included. Cheap to clone.
 #[derive(Clone)]
@@ -72,7 +69,12 @@ impl Replicas {
 
     /// Begins to store blobs on behalf of `epoch`.
     pub fn upload(&self, epoch: u64) -> Upload {
-        Upload::new(self.clone(), epoch)
+        Upload::new(self.patient(), epoch)
+    }
+
+    /// Work waits for a silent node. Repair does not, since it has no work to lose and may find another source.
+    fn patient(&self) -> Self {
+        Self { client: self.client.patient(), ..self.clone() }
     }
 
     /// Reads a blob from this node if it can, and otherwise from the first of `holders` to deliver.
@@ -81,20 +83,10 @@ impl Replicas {
             Ok(bytes) => return Ok(bytes),
             Err(error) => self.local_failure(error),
         };
-        let mut tries = 0;
-        loop {
-            tries += 1;
-            let asked_at = Instant::now();
-            let race = Race::new(&self.pace);
-            let fetch = |holder| self.fetch_from(holder, id, &race);
-            let outcome = self.first_answer(holders, local_failure.clone(), &race, fetch).await;
-            // On a full link one connection can starve while the others carry blobs, and then the work is making progress.
-            let has_starved =
-                is_unreachable(&outcome) && self.pace.has_answer_since(asked_at + 2 * HEDGE_DELAY);
-            if !has_starved || tries == FETCH_TRIES {
-                return Ok(outcome?.1);
-            }
-        }
+        let patient = self.patient();
+        let race = Race::new(&self.pace);
+        let fetch = |holder| patient.fetch_from(holder, id, &race);
+        Ok(self.first_answer(holders, local_failure, &race, fetch).await?.1)
     }
 
     /// A large blob comes in slices, so that it is not taken for a slow holder's and fetched twice.

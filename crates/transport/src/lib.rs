@@ -43,6 +43,7 @@ pub use network::{Listener, Network};
 pub use rpc::{CallError, Client, Ping, Request};
 pub use server::Server;
 pub use session::{Receiver, Sender};
+pub use silence::Arbiter;
 pub use sockets::{Connection, Port, Sockets};
 pub use tls::Tls;
 pub use traffic::Traffic;

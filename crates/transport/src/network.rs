@@ -14,7 +14,7 @@ use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::pipes::Pipes;
-use crate::silence::{Arrivals, SilenceTimeout, await_reply};
+use crate::silence::{Arbiter, Arrivals, Patience, SilenceTimeout, await_reply};
 use crate::sockets::{Connection, Port, Sockets, Tcp};
 use crate::{Address, Epoch, Receiver, Secret, Sender, Tls, Traffic, frame, session};
 
@@ -57,6 +57,7 @@ pub struct Network {
     tls: Option<Tls>,
     traffic: Arc<Traffic>,
     pub(crate) silence_timeout: SilenceTimeout,
+    pub(crate) patience: Patience,
     pub(crate) max_strangers: usize,
     pub(crate) link_threads: Arc<[Handle]>,
 }
@@ -80,6 +81,7 @@ impl Network {
             tls: None,
             traffic: Arc::default(),
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
+            patience: Patience::default(),
             max_strangers: DEFAULT_MAX_STRANGERS,
             link_threads: Arc::default(),
         }
@@ -105,6 +107,11 @@ impl Network {
     /// A peer that is merely busy is not silent, because the thread that serves its sockets answers for it.
     pub fn with_silence_timeout(self, silence_timeout: Duration) -> Self {
         Self { silence_timeout: SilenceTimeout::new(silence_timeout), ..self }
+    }
+
+    /// Sets who is asked before an exchange or a patient call fails for a silence, in all clones at once.
+    pub fn set_arbiter(&self, arbiter: Option<Arbiter>) {
+        self.patience.set(arbiter);
     }
 
     /// Makes the timeout this many times as long as it was set to, in waits that have begun as well.

@@ -125,12 +125,13 @@ async fn read<T: DeserializeOwned>(
 
 /// Makes calls to any member of the cluster. Clones share their connections.
 ///
-/// A call fails when its peer is [silent](Network::with_silence_timeout), never for being slow, and is not repeated.
-/// Dropping its future is safe at any point.
+/// A call fails when its peer is [silent](Network::with_silence_timeout), never for being slow. Only a
+/// [patient](Self::patient) one is repeated. Dropping its future is safe at any point.
 #[derive(Clone)]
 pub struct Client {
     network: Network,
     idle: Arc<Mutex<BTreeMap<Address, Vec<Idle>>>>,
+    is_patient: bool,
 }
 
 struct Idle {
@@ -141,7 +142,14 @@ struct Idle {
 impl Client {
     /// A client with no connections yet.
     pub fn new(network: Network) -> Self {
-        Self { network, idle: Arc::default() }
+        Self { network, idle: Arc::default(), is_patient: false }
+    }
+
+    /// A clone for requests that may be carried out twice, and whose failure would throw work away. One that meets silence
+    /// is made again on a new connection, since one connection can starve or die alone. It is then made again for as long
+    /// as the [arbiter](Network::set_arbiter) says.
+    pub fn patient(&self) -> Self {
+        Self { is_patient: true, ..self.clone() }
     }
 
     /// Sends a request and waits for its response.
@@ -151,6 +159,27 @@ impl Client {
 
     /// As [`call`](Self::call), with bytes that travel uncopied beside the request and the response.
     pub async fn call_bulk<R: Request>(
+        &self,
+        peer: &Address,
+        request: &R,
+        bulk: &[Bytes],
+    ) -> Result<(R::Response, Vec<Bytes>), CallError> {
+        let mut silence = Duration::ZERO;
+        loop {
+            let error = match self.call_once(peer, request, bulk).await {
+                Err(error) if self.is_patient && error.cause.kind() == io::ErrorKind::TimedOut => error,
+                outcome => return outcome,
+            };
+            let is_first = silence.is_zero();
+            silence += self.network.silence_timeout();
+            // The arbiter hears of the first silence too.
+            if !self.network.patience.bears(peer, silence).await && !is_first {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn call_once<R: Request>(
         &self,
         peer: &Address,
         request: &R,

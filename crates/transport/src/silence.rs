@@ -1,7 +1,8 @@
 //! Telling a silent peer from a slow one.
 //!
 //! Nothing in this crate fails for taking long, since a shard may take minutes on a slow network. It fails only when
-//! not a single byte has come for the [`SilenceTimeout`].
+//! not a single byte has come for the [`SilenceTimeout`]. Even then an exchange or a [patient](crate::Client::patient) call
+//! goes on for as long as the process's [`Arbiter`] says.
 
 use std::future::poll_fn;
 use std::io;
@@ -11,9 +12,33 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::task::Poll;
 use std::time::Duration;
 
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use tokio::time::sleep;
 
+use crate::Address;
+
 const SLEEPS_PER_TIMEOUT: u32 = 8;
+
+/// Says whether to go on waiting for a peer that has been silent for so long. Only who knows the work can tell what giving
+/// up would cost.
+pub type Arbiter = Arc<dyn Fn(Address, Duration) -> BoxFuture<'static, bool> + Send + Sync>;
+
+/// The arbiter of a network and all its clones.
+#[derive(Clone, Default)]
+pub(crate) struct Patience(Arc<Mutex<Option<Arbiter>>>);
+
+impl Patience {
+    pub fn set(&self, arbiter: Option<Arbiter>) {
+        *self.0.lock() = arbiter;
+    }
+
+    /// Without an arbiter no silence is borne.
+    pub async fn bears(&self, peer: &Address, silence: Duration) -> bool {
+        let Some(arbiter) = self.0.lock().clone() else { return false };
+        arbiter(peer.clone(), silence).await
+    }
+}
 
 /// How long a peer may be silent. The coordinator stretches it while the whole cluster is slow, in all clones at once.
 #[derive(Clone)]

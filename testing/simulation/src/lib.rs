@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn. Some seeds first give it an `age`.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `silences`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -41,6 +41,7 @@ mod resets;
 mod restarts;
 mod scenario;
 mod sickness;
+mod silences;
 mod slowness;
 mod starvation;
 mod store;
@@ -91,6 +92,7 @@ pub use sickness::{
     Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
     one_disk_sickens, repair_while_most_disks_hang, tables_rot_on_a_read_only_disk,
 };
+pub use silences::{Cost, Silence, UNSAVED, cost_of_silence};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

@@ -62,7 +62,9 @@ impl Cluster {
     /// Has passes and sums store elsewhere at once if their replicas will not do. A load first stores all that it has read.
     pub(super) fn review_replicas(&mut self) {
         let storing = self.runs.attempts().filter(|it| matches!(it.work, Work::Pass(_) | Work::Sum(_)));
-        let misplaced = storing.filter(|attempt| !self.stores_durably(attempt));
+        // One that waits for a member stores nothing meanwhile, and its replicas will do again if that returns.
+        let going = storing.filter(|attempt| self.members.are_in_ring(attempt.group.nodes()));
+        let misplaced = going.filter(|attempt| !self.stores_durably(attempt));
         Vec::from_iter(misplaced.map(|attempt| attempt.run))
             .into_iter()
             .for_each(|run| self.store_again(run));

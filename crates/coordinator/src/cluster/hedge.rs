@@ -41,6 +41,9 @@ impl Cluster {
         };
         let Some(silent) = self.members.silent_machines(least_silence) else { return };
         let nodes = Vec::from_iter(silent.iter().copied());
+        if !nodes.iter().all(|&node| self.members.is_cheap(&self.stake_in_silent(node))) {
+            return;
+        }
         self.note_incident(|attempt| attempt.group.overlaps(&nodes));
         self.runs.stop_where(|attempt| is_load_on(attempt, &nodes), self.members.roster(), &mut self.cx);
         self.runs.stall(&nodes, &mut self.cx);

@@ -50,6 +50,7 @@ mod losses;
 mod misfits;
 mod moves;
 mod nodes;
+mod patience;
 mod pieces;
 mod precautions;
 mod refusals;
@@ -259,7 +260,7 @@ impl Cluster {
         let now = self.cx.now();
         self.cx.wake_scheduler();
         for node in self.members.tick(&mut self.cx) {
-            self.fail_node(node);
+            self.on_unheard(node);
         }
         self.review_history();
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
@@ -279,7 +280,6 @@ impl Cluster {
             self.history.renew(&self.tables.root, &mut self.cx);
             self.members.probe_cuts(&mut self.cx);
             self.choose_sides();
-            self.bear_with_congestion();
             self.release_slow_nodes();
             self.members.request_judgement();
             self.end_overdue_epoch();

@@ -17,8 +17,6 @@ use crate::runs::Attempt;
 const MOMENT: Duration = Duration::from_secs(1);
 /// Passes that have not all saved in this time keep their layout, since the first of them would lose too much by then.
 const LONGEST_VACATING: Duration = Duration::from_secs(60);
-/// Nodes stay patient with each other for so long after congestion has last held work up.
-const CONGESTION_MEMORY: Duration = Duration::from_secs(60);
 
 #[derive(Default)]
 pub(super) struct Precautions {
@@ -29,7 +27,6 @@ pub(super) struct Precautions {
     requests: BTreeMap<PassId, Request>,
     /// The nodes that have been told to stop, and since when.
     leaving: BTreeMap<NodeId, Duration>,
-    congested_until: Option<Duration>,
 }
 
 #[derive(Default)]
@@ -67,20 +64,6 @@ impl Cluster {
         let Precautions { interrupted_at, last_gap, .. } = &mut self.precautions;
         if self.cx.now() >= *interrupted_at + MOMENT {
             *last_gap = Some(self.cx.now() - std::mem::replace(interrupted_at, self.cx.now()));
-        }
-    }
-
-    /// On full links TCP can starve a connection for longer than the failure timeout, and among many some always is. The nodes then
-    /// bear each other's silence for longer, until the work has saved something. The leader finds a dead one as soon as ever.
-    pub(super) fn bear_with_congestion(&mut self) {
-        let now = self.cx.now();
-        let until = &mut self.precautions.congested_until;
-        if self.runs.suffer_from_congestion() && until.replace(now + CONGESTION_MEMORY).is_none() {
-            info!("sound links have been called silent, so nodes wait longer for each other");
-        }
-        if until.is_some() {
-            until.take_if(|until| now >= *until);
-            self.members.order_patience(until.is_some(), &mut self.cx);
         }
     }
 

@@ -7,10 +7,8 @@ use phantom_protocol::RunId;
 use tracing::warn;
 
 use super::{Cluster, REVIEW};
-use crate::ids::NodeId;
-use crate::membership::{Need, Stake};
+use crate::membership::Need;
 use crate::runs::{Attempt, Work};
-use crate::scheduler::{Measurements, Shape};
 
 /// A batch whose jobs times its snapshot's edges come to this many is worth measuring every machine for.
 const HEAVY_BATCH: u64 = 1_000_000_000;
@@ -88,7 +86,7 @@ impl Cluster {
         let is_idle = !has_work && self.runs.attempts().next().is_none() && self.members.ring_age() > RESTART;
         self.members.forget_forfeits(if is_idle { Duration::MAX } else { REVIEW });
         let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
-        let stakes = slow.map(|&node| (node, self.stake_in(node))).collect();
+        let stakes = slow.map(|&node| (node, self.stake_in(node, |_| true))).collect();
         self.members.weigh_shunning(&stakes);
         self.save_ahead_of_shunning();
     }
@@ -97,7 +95,7 @@ impl Cluster {
     /// less is unsaved than its layouts take.
     fn save_ahead_of_shunning(&mut self) {
         for node in self.members.take_new_laggards() {
-            let stake = self.stake_in(node);
+            let stake = self.stake_in(node, |_| true);
             let passes = self.view().computing_passes().filter(|(pass, attempt)| {
                 attempt.group.overlaps(&[node]) && pass.record.options.checkpoint_every.is_none()
             });
@@ -106,43 +104,5 @@ impl Cluster {
                 passes.into_iter().for_each(|id| self.ask_for_checkpoint(id));
             }
         }
-    }
-
-    fn stake_in(&self, node: NodeId) -> Stake {
-        let now = self.cx.now();
-        let mut stake = Stake::default();
-        let mut passes = Vec::new();
-        for attempt in self.runs.attempts() {
-            let age = now - attempt.started_at;
-            let is_member = attempt.group.overlaps(&[node]);
-            match attempt.work {
-                Work::Load(_) if is_member || attempt.replicas.iter().flatten().any(|&it| it == node) => {
-                    stake.unsaved = stake.unsaved.max(age);
-                }
-                Work::Layout(_) if is_member => stake.unsaved = stake.unsaved.max(age),
-                Work::Pass(id) if is_member => {
-                    let Some(pass) = self.passes.get(id) else { continue };
-                    passes.push(age.min(now - pass.saved_at));
-                    let shape = Shape::of(self.view(), pass.record.snapshot, attempt.group.nodes());
-                    let seconds = Measurements::default().seconds_to_form(shape);
-                    let last_time =
-                        attempt.layout().map_or(Duration::ZERO, |id| self.runs.layout(id).building);
-                    let building = Duration::from_secs_f64(seconds).max(last_time);
-                    stake.rebuilding = stake.rebuilding.max(2 * building);
-                }
-                // It would be rerouted, and begin again to store what it has computed.
-                Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {
-                    let Some(since) = attempt.pass().and_then(|(_, pass)| pass.storing.since()) else {
-                        continue;
-                    };
-                    stake.unsaved = stake.unsaved.max(now - since);
-                }
-                _ => continue,
-            }
-            stake.runs.insert(attempt.run);
-        }
-        // Passes share the node's time, so each has had only its part of it.
-        stake.unsaved = stake.unsaved.max(passes.iter().sum::<Duration>() / passes.len().max(1) as u32);
-        stake
     }
 }

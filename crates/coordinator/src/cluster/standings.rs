@@ -14,6 +14,7 @@ impl Cluster {
             return;
         }
         self.cx.wake_scheduler();
+        self.weigh_cuts();
         let has_changed = self.members.apply_judgement(|node| self.runs.refusals_by(node));
         let lost = self.members.lost_nodes();
         if !lost.is_empty() {

@@ -82,6 +82,11 @@ impl FailureDetector {
         self.silent_for(limit).collect()
     }
 
+    /// For how long the leader has listened in vain for a node that is up.
+    pub fn silence_of(&self, node: NodeId) -> Duration {
+        self.silence[&node]
+    }
+
     /// As of the last check.
     pub fn is_strained(&self) -> bool {
         self.is_strained

@@ -79,6 +79,9 @@ impl Membership {
     /// The standing that a node would have among any number of sound ones. The gravest reason decides.
     pub(super) fn judge_alone(&self, id: NodeId, node: &Node, cut_from: Option<NodeId>) -> Standing {
         let Some(session) = &node.session else { return Standing::Down };
+        if let Some(awaited) = self.patience.standing(id, cut_from).filter(|_| !node.has_unreliable_disk()) {
+            return awaited;
+        }
         match cut_from {
             Some(far_end) if node.has_unreliable_disk() || node.record.draining => Standing::Severed(far_end),
             Some(far_end) => Standing::CutOff(far_end),

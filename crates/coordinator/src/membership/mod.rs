@@ -26,6 +26,7 @@ mod invariants;
 mod judgement;
 mod node;
 mod outages;
+mod patience;
 mod quarantine;
 mod readiness;
 mod room;
@@ -50,9 +51,10 @@ use self::health::Health;
 use self::holders::Standards;
 use self::node::INTERRUPTIONS;
 pub use self::outages::DISK_REST;
+use self::patience::Patience;
+pub use self::patience::Stake;
 pub use self::quarantine::Need;
 pub use self::roster::Roster;
-pub use self::slow::Stake;
 pub use self::standing::{Duty, Standing};
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -82,8 +84,7 @@ pub struct Membership {
     health: Health,
     /// Whether slow nodes stay in the ring, because some work does not fit without them.
     needs_slow_nodes: bool,
-    /// For how long a node must have been slow before it is shunned.
-    patience_with_slow_nodes: Duration,
+    patience: Patience,
     /// Whether there is evidence that the standings do not yet follow.
     has_news: bool,
     ring: Ring,
@@ -250,7 +251,7 @@ impl Membership {
             crashes: CrashLog::default(),
             health: Health::default(),
             needs_slow_nodes: false,
-            patience_with_slow_nodes: Duration::ZERO,
+            patience: Patience::default(),
             has_news: false,
             ring: Ring::default(),
             storing_ring: Ring::default(),
@@ -274,7 +275,7 @@ impl Membership {
         &mut self.crashes
     }
 
-    /// Does what is due, and returns the nodes that have been silent for so long that they count as failed.
+    /// Does what is due, and returns the nodes that have been silent for a failure timeout.
     pub fn tick(&mut self, cx: &mut Context) -> Vec<NodeId> {
         self.is_assembled |= self.now >= self.paused_until;
         let was_strained = self.detector.is_strained();
@@ -283,9 +284,6 @@ impl Membership {
         if is_strained != was_strained {
             info!(is_strained, "the cluster's punctuality has changed");
             self.roster.sessions().for_each(|session| cx.send(session, Order::Strained(is_strained)));
-        }
-        for &node in &silent {
-            warn!(node = self.roster.process(node).id, is_strained, "a node has fallen silent");
         }
         silent
     }
@@ -347,6 +345,7 @@ impl Membership {
 
     pub fn note_sign_of_life(&mut self, node: NodeId) {
         self.detector.hear(node, self.now);
+        self.has_news |= self.patience.hear(node);
         self.has_news |= self.still_silent.remove(&node);
     }
 
@@ -372,6 +371,7 @@ impl Membership {
         self.detector.unwatch(node);
         self.still_silent.remove(&node);
         self.health.forget(node);
+        self.patience.forget(node);
         self.cuts.remove_node(node);
         self.has_news = true;
     }

@@ -244,14 +244,20 @@ impl Node {
         let session = self.session.as_ref()?;
         let cut = cut_from.map(|other| format!("it is cut off from {other}"));
         let danger = || session.is_endangered.then(|| "its disk has damage that it cannot mend".into());
-        cut.or_else(|| session.quarantined_for.clone()).or_else(danger)
+        let silence =
+            || (self.standing == Standing::Unheard).then(|| "it is silent, and its work waits for it".into());
+        cut.or_else(silence).or_else(|| session.quarantined_for.clone()).or_else(danger)
     }
 
     /// `cut_from` is the name of the other end of the cut for which it sits out.
     pub fn status(&self, cut_from: Option<&str>) -> NodeStatus {
         NodeStatus {
             process: Process { spot: self.is_spot(), ..self.record.process.clone() },
-            state: match self.session.as_ref().filter(|_| cut_from.is_none()) {
+            state: match self
+                .session
+                .as_ref()
+                .filter(|_| cut_from.is_none() && self.standing != Standing::Unheard)
+            {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,

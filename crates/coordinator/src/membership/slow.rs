@@ -2,9 +2,7 @@
 //!
 //! A shunned node stays up and keeps its copies. It gets no work and no new copy, and is asked last for a blob.
 //!
-//! Shunning throws work away, and nobody knows for how long a node will stay slow. So it is borne until the time that it has
-//! cost passes the price of shunning it: the work to be done again, and all the time that shunning has thrown away before.
-//! That time at least doubles whenever the same work is stopped again, so all work ends however verdicts come and go.
+//! Shunning throws work away, so it waits until the node has cost [the price](super::patience) of that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -16,23 +14,10 @@ use tracing::{info, warn};
 
 use super::Membership;
 use super::health::{ONE_IN, Peer};
+use super::patience::Stake;
 use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
-
-/// Of so many seconds that pass, one that was thrown away is forgotten, so that a cluster which is never idle still shuns.
-const SECONDS_TO_FORGET_ONE: u32 = 10;
-
-/// What shunning one node would undo.
-#[derive(Default)]
-pub struct Stake {
-    /// The attempts that would be stopped, or would store their work again.
-    pub runs: BTreeSet<RunId>,
-    /// For how long they have worked without saving.
-    pub unsaved: Duration,
-    /// How long it takes to build their layouts without the node, and again when it returns.
-    pub rebuilding: Duration,
-}
 
 impl Membership {
     pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
@@ -106,16 +91,11 @@ impl Membership {
             // It costs nothing more to shun a node whose work is stopped anyway.
             let stake = stakes.get(&node).unwrap_or(&nothing);
             let is_worth_it = toll.holds_back && stake.runs.is_subset(&doomed);
-            toll.forfeit = is_worth_it.then(|| stake.unsaved + stake.rebuilding);
+            toll.forfeit = is_worth_it.then(|| stake.forfeit());
             if stake.runs.is_empty() {
                 toll.lost = Duration::ZERO;
             }
         }
-    }
-
-    /// What it costs to give up a node for which the work has already `waited`. That time need not be spent again.
-    fn price(&self, stake: &Stake, waited: Duration) -> Duration {
-        stake.unsaved.saturating_sub(waited) + stake.rebuilding + self.patience_with_slow_nodes
     }
 
     /// The slow nodes that have begun to hold work back since this was last asked.
@@ -124,23 +104,6 @@ impl Membership {
         laggards
             .filter_map(|(node, toll)| (!std::mem::replace(&mut toll.is_announced, true)).then_some(node))
             .collect()
-    }
-
-    /// Adds to the time that shunning has thrown away.
-    fn note_forfeit(&mut self, forfeit: Duration) {
-        self.patience_with_slow_nodes += forfeit;
-    }
-
-    /// Forgets some of the time that shunning has thrown away, as so much more has `passed`.
-    pub fn forget_forfeits(&mut self, passed: Duration) {
-        let forgotten = passed / SECONDS_TO_FORGET_ONE;
-        self.patience_with_slow_nodes = self.patience_with_slow_nodes.saturating_sub(forgotten);
-    }
-
-    /// Has the nodes stretch their timeouts if links are congested, as they do anyway while the cluster is strained.
-    pub fn order_patience(&self, is_congested: bool, cx: &mut Context) {
-        let is_needed = is_congested || self.detector.is_strained();
-        self.roster.sessions().for_each(|session| cx.send(session, Order::Strained(is_needed)));
     }
 
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
@@ -202,6 +165,6 @@ impl Membership {
             warn!(node = node.name(), ?slow_for, lost = ?toll.lost, ?undone, "a slow node is shunned");
             forfeit = forfeit.max(undone);
         }
-        self.note_forfeit(forfeit);
+        self.patience.thrown_away += forfeit;
     }
 }

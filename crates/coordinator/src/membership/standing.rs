@@ -21,6 +21,10 @@ pub enum Standing {
     Doubted,
     /// It is silent, and the others have begun the same work without it.
     Bypassed,
+    /// The leader has not heard it for a failure timeout, but its work [waits](super::patience) for it.
+    Unheard,
+    /// It is cut off from this other node, but its work waits for it.
+    Awaited(NodeId),
     /// A restart would cost it some of its copies.
     Endangered,
     /// It cannot reach this other node, or be reached by it.
@@ -80,6 +84,8 @@ impl Standing {
             Self::Draining    => (None,    None,    Sound,   true,  true),
             Self::Doubted     => (None,    None,    Doubted, true,  true),
             Self::Bypassed    => (None,    Compute, Doubted, true,  false),
+            Self::Unheard     => (None,    Compute, Void,    false, false),
+            Self::Awaited(_)  => (None,    Compute, Doubted, false, false),
             Self::Endangered  => (None,    None,    Void,    true,  false),
             Self::CutOff(_)   => (None,    None,    Doubted, false, false),
             Self::Severed(_)  => (None,    None,    Void,    false, false),
@@ -96,7 +102,7 @@ impl Standing {
     /// The other end of the cut for which it sits out, if it does.
     pub fn cut_from(self) -> Option<NodeId> {
         match self {
-            Self::CutOff(far_end) | Self::Severed(far_end) => Some(far_end),
+            Self::Awaited(far_end) | Self::CutOff(far_end) | Self::Severed(far_end) => Some(far_end),
             _ => None,
         }
     }

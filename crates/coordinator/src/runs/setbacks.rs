@@ -14,8 +14,6 @@ use crate::ids::NodeId;
 pub(super) struct Setbacks {
     /// How often the first node has lost the second, while both stayed up.
     links: BTreeMap<(NodeId, NodeId), u32>,
-    /// Those of these links that a probe has then found sound.
-    false_alarms: BTreeSet<(NodeId, NodeId)>,
     /// How often each node has failed under it.
     failures: BTreeMap<NodeId, u32>,
     /// How often each node that only stores has failed to take a copy.
@@ -71,23 +69,6 @@ impl Runs {
     /// The nodes whose disks the next attempt at some work is to do without.
     pub fn bad_disks_mut(&mut self, work: &Work) -> &mut BTreeSet<NodeId> {
         &mut self.setbacks.entry(work.clone()).or_default().bad_disks
-    }
-
-    /// Notes that a probe has got through.
-    pub fn note_sound_link(&mut self, from: NodeId, to: NodeId) {
-        for setbacks in self.setbacks.values_mut().filter(|it| it.links.contains_key(&(from, to))) {
-            setbacks.false_alarms.insert((from, to));
-        }
-    }
-
-    /// Whether running work has made no progress since false alarms that no single node explains.
-    pub fn suffer_from_congestion(&self) -> bool {
-        let setbacks = self.attempts().filter_map(|attempt| self.setbacks.get(&attempt.work));
-        let alarms =
-            setbacks.flat_map(|it| it.false_alarms.iter().filter(|link| it.links.contains_key(link)));
-        let alarms = Vec::from_iter(alarms.map(|&(from, to)| [from, to]));
-        let explains_all = |node| alarms.iter().all(|ends| ends.contains(node));
-        alarms.first().is_some_and(|ends| !ends.iter().any(explains_all))
     }
 
     /// Counts a node's failure against all work that it interrupts, or that its peers have given up for it already.

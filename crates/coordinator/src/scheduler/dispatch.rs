@@ -152,7 +152,8 @@ impl<'a> Dispatcher<'a> {
         let is_busy = slots::busy_users(self.view).contains(&job.job.user);
         let is_willing = |(offer, layout): &(Offer, &Layout)| {
             let has_slot = slots::has_slot_on(self.view, layout.group.nodes(), is_busy);
-            self.is_overdue || (has_slot && !self.has_its_share(*offer, layout, job))
+            self.view.members.are_in_ring(layout.group.nodes())
+                && (self.is_overdue || (has_slot && !self.has_its_share(*offer, layout, job)))
         };
         let takers =
             outlook.offers.iter().filter(|offer| offer.is_idle && offer.backlog < outlook.share).count();

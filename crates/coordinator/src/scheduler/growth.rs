@@ -41,7 +41,7 @@ pub fn decide(view: View, queue: &Queue, snapshot: RunId, plan: &Plan) -> Option
     let can_move = !passes.is_empty()
         && passes.iter().all(|(pass, _)| may_move(view, pass))
         && view.loads.previewed_as(snapshot).is_none();
-    if !can_move || plan.has_groups() || is_growing(view) || !view.members.bypassed().is_empty() {
+    if !can_move || plan.has_groups() || is_growing(view) || view.members.awaits_silent_nodes() {
         return None;
     }
 

@@ -40,7 +40,7 @@ struct Straggler<'a> {
 pub fn decide(view: View, snapshot: RunId, plan: &Plan) -> Option<Decision> {
     let running = view.computing_passes().filter(|(pass, _)| pass.record.snapshot == snapshot);
     // Each move changes what the next would gain. A silent machine may yet speak, and its passes go on.
-    if running.clone().any(|(pass, _)| pass.destination.is_some()) || !view.members.bypassed().is_empty() {
+    if running.clone().any(|(pass, _)| pass.destination.is_some()) || view.members.awaits_silent_nodes() {
         return None;
     }
     let stragglers =

@@ -168,6 +168,9 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict 
     if !view.replication.is_reachable(snapshot.body(), roster) {
         return wait("a shard is only on nodes that the others cannot reach");
     }
+    if !view.members.are_in_ring(nodes) {
+        return wait("a member of its group is silent");
+    }
     let stored = &view.tables.snapshots[snapshot];
     let memory = sizing::layout(&stored.graph, nodes.len()).build_peak;
     if memory > memory::budget(nodes, roster) {

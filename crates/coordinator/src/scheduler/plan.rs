@@ -123,7 +123,7 @@ impl Plans {
             && view.runs.layouts_of(snapshot).next().is_none()
             && !plan.has_groups();
         let basis =
-            Basis { ring, is_hedging: !view.members.bypassed().is_empty(), awaits_layout, constraints };
+            Basis { ring, is_hedging: view.members.awaits_silent_nodes(), awaits_layout, constraints };
         let has_changed = basis != plan.basis || plan.arrived_jobs as f64 > GROWTH * plan.planned_jobs as f64;
         let is_due = has_changed || now >= plan.made_at + LIFETIME;
         if basis.ring.is_empty() || !(is_due || plan.must_repack) {

@@ -80,7 +80,7 @@ pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &m
         return Ruling::Backfill;
     }
     // Nothing is stopped long before its room can be used. A hedge lasts seconds, and then frees its memory.
-    let may_begin = are_ready && view.members.bypassed().is_empty();
+    let may_begin = are_ready && !view.members.awaits_silent_nodes();
     victims.retain(|victim| may_begin || suspensions.asked_for(view, victim).is_some());
     victims.into_iter().find_map(|victim| suspensions.next_step(view, victim)).map_or(otherwise, Ruling::Do)
 }

@@ -3,7 +3,7 @@
 //! The consumer's threads and the thread that reads sockets all run the protocol, under one lock, through
 //! [`Channel::update`]. That sends the frames that the step produced, and wakes the consumer if it can now go on.
 //!
-//! A channel ends in one of two ways. Either it *breaks*, because a neighbour is silent or misbehaves, or its
+//! A channel ends in one of two ways. Either it *breaks*, because a neighbour misbehaves or is silent for too long, or its
 //! consumer leaves and its last bundles have gone out. [`Channel::watch`] then returns a [`Tombstone`], with which
 //! the multiplexer answers any member that still sends to it.
 
@@ -23,12 +23,7 @@ use super::route::Router;
 use super::unwritten::Unwritten;
 use super::wire::{Frame, Header, Kind};
 use super::{Broken, ExchangeStats};
-use crate::Address;
-use crate::silence::SilenceTimeout;
-
-/// The silence timeout is multiplied by the number of members over this, rounded up. An exchange breaks with its
-/// unluckiest link, and among tens of thousands on a congested network some always lose several packets in a row.
-const MEMBERS_PER_TIMEOUT: usize = 128;
+use crate::{Address, Network};
 
 /// The links of a channel's epoch.
 pub(super) trait Peers: Send + Sync {
@@ -275,24 +270,33 @@ impl Channel {
     }
 
     /// Runs the channel's [failure detector](super::liveness), and follows its links' writes, until the channel ends.
-    pub async fn watch(&self, timeout: &SilenceTimeout) -> Tombstone {
+    pub async fn watch(&self, network: &Network) -> Tombstone {
+        tokio::select! {
+            biased;
+            () = self.ended.notified() => self.tombstone(),
+            never = self.detect_failures(network) => never,
+            never = self.follow_writes() => never,
+        }
+    }
+
+    async fn detect_failures(&self, network: &Network) -> ! {
         let mut superstep_at_last_check = 0;
         loop {
-            let timeout = timeout.at_present() * self.members.len().div_ceil(MEMBERS_PER_TIMEOUT) as u32;
-            tokio::select! {
-                biased;
-                () = self.ended.notified() => return self.tombstone(),
-                () = tokio::time::sleep(timeout / CHECKS_PER_TIMEOUT) => {}
-                never = self.follow_writes() => never,
-            }
+            let interval = network.silence_timeout() / CHECKS_PER_TIMEOUT;
+            tokio::time::sleep(interval).await;
             let superstep = self.step(|protocol| protocol.superstep());
             if superstep != superstep_at_last_check {
                 superstep_at_last_check = superstep;
                 self.state.lock().liveness.barrier_passed();
-            } else if let Some((rank, link)) = self.update(State::probe_neighbours) {
-                let reason = format!("it was silent for {timeout:?}");
-                self.fail(Some(rank), reason.clone());
-                link.close(io::Error::new(io::ErrorKind::TimedOut, reason));
+            } else if let Some((rank, checks, link)) = self.update(State::probe_neighbours) {
+                let silence = interval * checks;
+                let is_borne = network.patience.bears(&link.peer, silence).await;
+                // It may have spoken while the arbiter was asked.
+                if !is_borne && self.state.lock().liveness.awaits(rank) {
+                    let reason = format!("it was silent for {silence:?}");
+                    self.fail(Some(rank), reason.clone());
+                    link.close(io::Error::new(io::ErrorKind::TimedOut, reason));
+                }
             } else if self.state.lock().check_for_lost_frame(|| self.peers.progress(&self.members)) {
                 self.fail(None, "the others have finished, and some of what they sent never came".into());
             }
@@ -314,8 +318,8 @@ impl State {
         left_in < superstep + u64::from(needs_this_superstep)
     }
 
-    /// Probes each neighbour that has no probe outstanding, and returns one that has not answered for too long.
-    fn probe_neighbours(&mut self) -> Option<(usize, Arc<Link>)> {
+    /// Probes each neighbour that has no probe outstanding, and returns one that is silent, with for how many checks.
+    fn probe_neighbours(&mut self) -> Option<(usize, u32, Arc<Link>)> {
         self.liveness.begin_check(|rank| self.links.get(&rank).map_or(0, |link| link.progress.count()));
         let neighbours: Vec<_> =
             self.protocol.tree().neighbours().chain(self.links.keys().copied()).collect();
@@ -324,8 +328,8 @@ impl State {
                 self.protocol.send_control(neighbour, Kind::Probe, neighbour as u64, Vec::new());
             }
         }
-        let rank = self.liveness.silent_neighbour()?;
-        Some((rank, self.links.get(&rank)?.clone()))
+        let (rank, checks) = self.liveness.silent_neighbour()?;
+        Some((rank, checks, self.links.get(&rank)?.clone()))
     }
 
     fn check_for_lost_frame(&mut self, progress: impl FnOnce() -> u64) -> bool {

@@ -4,8 +4,8 @@
 //! that costs nothing. When a superstep lasts from one check to the next, the channel probes its neighbours, whose
 //! socket threads answer however busy their consumers are. Two things then break the exchange:
 //!
-//! - **A neighbour does not answer.** This also finds a frame that the network lost, because the sender's probe is
-//!   stuck behind that frame.
+//! - **A neighbour does not answer,** and the [arbiter](crate::Arbiter), which is asked at each check from the timeout on, will
+//!   wait no longer. This also finds a frame that the network lost, because the sender's probe is stuck behind that frame.
 //! - **A neighbour has finished the exchange, and this member still waits for frames.** They were lost in the last
 //!   superstep, and their sender, which has left, probes no more.
 //!
@@ -69,9 +69,14 @@ impl Liveness {
         true
     }
 
-    /// A neighbour that has not answered for a whole timeout.
-    pub fn silent_neighbour(&self) -> Option<usize> {
-        self.unanswered.iter().find(|(_, wait)| wait.is_overdue()).map(|(&rank, _)| rank)
+    /// The neighbour that has not answered for longest, if that is a whole timeout, and for how many checks.
+    pub fn silent_neighbour(&self) -> Option<(usize, u32)> {
+        let overdue = self.unanswered.iter().rev().filter(|(_, wait)| wait.is_overdue());
+        overdue.map(|(&rank, wait)| (rank, wait.checks_without_progress)).max_by_key(|&(_, checks)| checks)
+    }
+
+    pub fn awaits(&self, rank: usize) -> bool {
+        self.unanswered.contains_key(&rank)
     }
 
     /// A neighbour has left after finishing the superstep that this member is still in.

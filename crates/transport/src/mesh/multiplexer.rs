@@ -81,9 +81,9 @@ impl Multiplexer {
 
         let multiplexer = self.clone();
         let watched = channel.clone();
-        self.threads.nth(id as usize).spawn(async move {
-            multiplexer.retire(id, watched.watch(&multiplexer.network.silence_timeout).await)
-        });
+        self.threads
+            .nth(id as usize)
+            .spawn(async move { multiplexer.retire(id, watched.watch(&multiplexer.network).await) });
         if self.links.lock().superseded {
             channel.fail(None, SUPERSEDED.into());
         }

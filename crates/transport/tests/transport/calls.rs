@@ -152,6 +152,39 @@ fn a_call_waits_for_a_slow_server_but_not_for_a_silent_one() {
     sim.run().unwrap();
 }
 
+#[test]
+fn a_patient_call_outlasts_one_timeout_and_then_as_many_as_its_arbiter_allows() {
+    let network = || {
+        Network::over(crate::simulated::Turmoil, Secret::new(SECRET))
+            .with_silence_timeout(Duration::from_secs(4))
+    };
+    for (borne, silent, is_answered) in [(0, 3, true), (0, 20, false), (30, 20, true), (30, 50, false)] {
+        let mut sim =
+            turmoil::Builder::new().simulation_duration(Duration::from_secs(99)).rng_seed(0).build();
+        sim.host("server", move || async move {
+            let server = Server::new().handle(|Echo(text), bulk| async { (text, bulk) });
+            server.serve(network().listen(&"0.0.0.0:1".into()).await?).await;
+            Ok(())
+        });
+        sim.client("client", async move {
+            let network = network();
+            let arbiter = move |_, silence: Duration| Box::pin(async move { silence.as_secs() < borne }) as _;
+            network.set_arbiter(Some(std::sync::Arc::new(arbiter)));
+            let client = Client::new(network).patient();
+            let (address, request) = ("server:1".into(), Echo("hi".into()));
+            client.call(&address, &request).await?;
+            turmoil::hold("client", "server");
+            let mend = async {
+                tokio::time::sleep(Duration::from_secs(silent + 3)).await;
+                turmoil::release("client", "server");
+            };
+            assert_eq!(tokio::join!(client.call(&address, &request), mend).0.is_ok(), is_answered);
+            Ok(())
+        });
+        sim.run().unwrap();
+    }
+}
+
 #[tokio::test]
 async fn another_secret_is_refused() {
     let stranger = Client::new(Network::tcp(Secret::new("guess")));

@@ -17,6 +17,7 @@ type Outcomes = Rc<RefCell<Vec<(usize, Result<(), Broken>)>>>;
 
 #[derive(Clone)]
 struct Node {
+    network: Network,
     mesh: Mesh,
     rank: usize,
 }
@@ -58,7 +59,7 @@ where
                 tokio::spawn(Server::new().mesh(&mesh).serve(network.listen(&"0.0.0.0:7000".into()).await?));
                 // As in a real cluster, no member is named in an exchange before it listens.
                 listening.wait().await;
-                let outcome = work(Node { mesh, rank }).await;
+                let outcome = work(Node { network, mesh, rank }).await;
                 outcomes.borrow_mut().push((rank, outcome));
                 std::future::pending().await
             }
@@ -107,6 +108,18 @@ fn every_survivor_names_a_crashed_member() {
 #[test]
 fn one_silent_link_breaks_the_exchange_everywhere() {
     all_blame(&simulate(endless, |sim| sim.partition_oneway(host(2), host(7))), NODES, &[2, 7]);
+}
+
+#[test]
+fn a_silent_link_breaks_the_exchange_only_once_the_arbiter_gives_it_up() {
+    let work = |node: Node| async move {
+        node.network.set_arbiter(Some(Arc::new(|_, silence| Box::pin(async move { silence < 2 * MINUTE }))));
+        let began = tokio::time::Instant::now();
+        let outcome = endless(node).await;
+        assert!(began.elapsed() >= 2 * MINUTE);
+        outcome
+    };
+    all_blame(&simulate(work, |sim| sim.partition_oneway(host(2), host(7))), NODES, &[2, 7]);
 }
 
 #[test]

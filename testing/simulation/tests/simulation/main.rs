@@ -10,3 +10,4 @@ mod links;
 mod racks;
 mod seeds;
 mod sick_disks;
+mod silences;

@@ -46,6 +46,7 @@ mod moves;
 mod narrowing;
 mod nights;
 mod outages;
+mod patience;
 mod pieces;
 mod precautions;
 mod pretended;

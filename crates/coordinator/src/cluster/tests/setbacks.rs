@@ -36,23 +36,6 @@ fn a_node_whose_connections_stop_a_pass_again_and_again_is_left_out_for_a_while(
 }
 
 #[test]
-fn false_alarms_between_several_pairs_make_nodes_patient_until_the_pass_has_saved() {
-    let mut rig = one_job_running();
-    for (reporter, peer, is_congested) in [(0, 1, false), (2, 1, false), (3, 4, true)] {
-        rig.fail(reporter, lost(peer));
-        rig.wait(1);
-        assert!(!rig.cluster.runs.suffer_from_congestion());
-        rig.tell(reporter, Report::Probed(address(peer), true));
-        rig.cluster.bear_with_congestion();
-        let orders = rig.cluster.reconcile().orders;
-        let told = orders.iter().filter(|(_, order)| matches!(order, Order::Strained(true))).count();
-        assert_eq!(told, if is_congested { 5 } else { 0 });
-    }
-    rig.checkpoint(1, 0..5);
-    assert!(!rig.cluster.runs.suffer_from_congestion());
-}
-
-#[test]
 fn faults_with_checkpoints_between_them_leave_nobody_out() {
     let mut rig = one_job_running();
     for superstep in 1..10 {

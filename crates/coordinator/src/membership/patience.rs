@@ -1,0 +1,165 @@
+//! For how long running work waits for a node that is slow or silent.
+//!
+//! Giving a node up throws work away, and nobody knows how long the node will ail. So it is borne until the time that it has
+//! cost reaches the *price* of giving it up: the work to be done again, and what giving nodes up has lately thrown away.
+//! That at least doubles whenever the same work is stopped in vain, so all work ends however such faults come and go.
+//!
+//! A node is *silent* to the leader, or to a peer that says so. While it is waited for it gets no new work.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use phantom_protocol::{RunId, STRETCH};
+use tracing::warn;
+
+use super::Membership;
+use super::standing::{Duty, Standing};
+use crate::ids::NodeId;
+
+/// Of so many seconds that pass, one that was lost is forgotten, so that old faults do not count for ever.
+const SECONDS_TO_FORGET_ONE: u32 = 10;
+
+/// What giving up one node would undo.
+#[derive(Default)]
+pub struct Stake {
+    /// The attempts that would be stopped, or would store their work again.
+    pub runs: BTreeSet<RunId>,
+    /// For how long they have worked without saving.
+    pub unsaved: Duration,
+    /// How long it takes to build their layouts without the node, and again when it returns.
+    pub rebuilding: Duration,
+}
+
+impl Stake {
+    /// The time that giving the node up throws away.
+    pub(super) fn forfeit(&self) -> Duration {
+        self.unsaved + self.rebuilding
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Patience {
+    /// The time that giving nodes up has lately thrown away.
+    pub thrown_away: Duration,
+    /// The silent node that was last given up, and until when waiting for it would have been quicker.
+    given_up: Option<(NodeId, Duration)>,
+    silences: BTreeMap<NodeId, Silences>,
+    /// The nodes that work waits for, although the leader has not heard them for a failure timeout.
+    unheard: BTreeSet<NodeId>,
+    /// The nodes that work waits for, although they should sit out for a cut.
+    cut_off: BTreeSet<NodeId>,
+}
+
+/// What one node's silences have cost.
+#[derive(Default)]
+struct Silences {
+    lost: Duration,
+    /// When it was last known to be silent.
+    until: Duration,
+}
+
+impl Patience {
+    /// The standing of a node that is waited for.
+    pub fn standing(&self, node: NodeId, cut_from: Option<NodeId>) -> Option<Standing> {
+        let awaited = cut_from.filter(|_| self.cut_off.contains(&node)).map(Standing::Awaited);
+        if self.unheard.contains(&node) { Some(Standing::Unheard) } else { awaited }
+    }
+
+    /// Says whether that is news.
+    pub fn hear(&mut self, node: NodeId) -> bool {
+        self.unheard.remove(&node)
+    }
+
+    pub fn forget(&mut self, node: NodeId) {
+        self.silences.remove(&node);
+        self.unheard.remove(&node);
+        self.cut_off.remove(&node);
+    }
+}
+
+impl Membership {
+    /// What it costs to give up a node for which the work has already `waited`. That time need not be spent again.
+    pub fn price(&self, stake: &Stake, waited: Duration) -> Duration {
+        stake.unsaved.saturating_sub(waited) + stake.rebuilding + self.patience.thrown_away
+    }
+
+    /// Forgets some of the time that has been thrown away, as so much more has `passed`.
+    pub fn forget_forfeits(&mut self, passed: Duration) {
+        self.patience.thrown_away = self.patience.thrown_away.saturating_sub(passed / SECONDS_TO_FORGET_ONE);
+    }
+
+    /// Charges a node for a `silence` that lasts until now, and says whether the work at `stake` should go on waiting.
+    /// Many may report the same silence, and it counts once.
+    pub fn bears_silence(&mut self, node: NodeId, silence: Duration, stake: &Stake) -> bool {
+        let Silences { lost, until } = self.patience.silences.entry(node).or_default();
+        let since = self.now.saturating_sub(silence).max(*until);
+        *lost = lost.saturating_sub((since - *until) / SECONDS_TO_FORGET_ONE) + (self.now - since);
+        *until = self.now;
+        let lost = *lost;
+        if stake.runs.is_empty() {
+            return false;
+        }
+        let price = self.price(stake, lost);
+        if lost >= price {
+            warn!(
+                node = self.roster.process(node).id,
+                ?lost,
+                ?price,
+                "work waits no longer for a silent node"
+            );
+            self.patience.given_up = Some((node, self.now + stake.forfeit()));
+        }
+        lost < price
+    }
+
+    /// The same for a node that the leader has not heard for a failure timeout. One that has not heard the leader for much
+    /// longer has dropped its work, so that is the most that is waited.
+    pub fn bears_unheard(&mut self, node: NodeId, stake: &Stake) -> bool {
+        let silence = self.detector.silence_of(node);
+        let is_borne =
+            silence < self.failure_timeout * (STRETCH + 1) && self.bears_silence(node, silence, stake);
+        if !is_borne || self.patience.unheard.insert(node) {
+            warn!(node = self.roster.process(node).id, is_borne, "a node has fallen silent");
+            self.has_news = true;
+        }
+        is_borne
+    }
+
+    /// The nodes that should sit out for a cut, and that runs still rely on.
+    pub fn engaged_ends_of_cuts(&self) -> Vec<NodeId> {
+        if self.cuts.is_empty() {
+            return Vec::new();
+        }
+        let ends = self.cover_of_cuts(&self.favoured).into_keys();
+        ends.filter(|&id| self.roster.get(id).is_some_and(|node| node.duty > Duty::None)).collect()
+    }
+
+    /// Decides which of those are waited for. A probe that fails has met a timeout of silence.
+    pub fn weigh_cuts(&mut self, stakes: Vec<(NodeId, Stake)>) {
+        let borne =
+            stakes.into_iter().filter(|(node, stake)| self.bears_silence(*node, self.failure_timeout, stake));
+        self.patience.cut_off = borne.map(|(node, _)| node).collect();
+    }
+
+    /// Notes that a probe has reached a node. If that has just been given up, the next one is waited for longer.
+    pub fn note_reached(&mut self, node: NodeId) {
+        if let Some((_, until)) = self.patience.given_up.take_if(|(given_up, _)| *given_up == node) {
+            self.patience.thrown_away += until.saturating_sub(self.now);
+        }
+    }
+
+    /// Whether some running work waits for a node that has left the ring, and may be back at any moment.
+    pub fn awaits_silent_nodes(&self) -> bool {
+        !(self.bypassed.is_empty() && self.patience.unheard.is_empty() && self.patience.cut_off.is_empty())
+    }
+
+    /// Whether all of these nodes may be given work.
+    pub fn are_in_ring(&self, nodes: &[NodeId]) -> bool {
+        nodes.iter().all(|&node| self.standing(node).rights().takes == Duty::Compute)
+    }
+
+    /// Whether work is so quick to do again that it may be begun anew before a silent node counts as failed.
+    pub fn is_cheap(&self, stake: &Stake) -> bool {
+        self.price(stake, Duration::ZERO) < self.failure_timeout * (STRETCH + 1)
+    }
+}

@@ -1,0 +1,141 @@
+//! A scenario in which one node falls silent in the middle of work that has gone on unsaved for minutes.
+
+use std::cell::Cell;
+use std::rc::Rc;
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use phantom_api::{ProcessState, Service};
+use phantom_coordinator::Coordinator;
+use phantom_generate::{Model, Spec};
+use phantom_transport::Routing;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::json;
+
+use crate::client::Client;
+use crate::faults::Adversary;
+use crate::network::{HostId, NetworkModel};
+use crate::workload::Workload;
+use crate::world::{Shape, World};
+
+/// For how long the work has run when the node falls silent.
+pub const UNSAVED: Duration = Duration::from_secs(90);
+/// By then a silent node must show as down.
+const DOWN_WITHIN: Duration = Duration::from_secs(30);
+/// In bytes a second. On such links the load takes minutes.
+const LINK_IN_LOAD: f64 = 40e3;
+
+/// How a node is silent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Silence {
+    /// Its process is stopped.
+    Paused,
+    /// It reaches only the coordinator.
+    CutFromPeers,
+    /// It reaches all but one other node.
+    CutFromOne,
+    /// It reaches nobody.
+    CutFromAll,
+}
+
+/// What a silence has cost.
+#[derive(Debug)]
+pub struct Cost {
+    /// How many epochs began, and how often the job started again.
+    pub restarts: u64,
+    /// From the beginning of the work to its end.
+    pub taken: Duration,
+}
+
+/// Runs a load, or else a job, during which a node is silent for `lasting` or until that has ended. Checks every promise.
+pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, seed: u64) -> Result<Cost> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(4..=6);
+    let node = random.random_range(0..nodes);
+    let network_model = NetworkModel { latency: 60, delay_probability: 0.0, replay_probability: 0.0 };
+    let shape = Shape {
+        machines: nodes,
+        nodes,
+        coordinators: 1,
+        routing: Routing::Auto,
+        network_model,
+        is_restless: false,
+    };
+    let begins_at = Rc::new(Cell::new(None));
+    let adversary = Silencer { silence, node, begins_at: begins_at.clone(), lasting, is_silent: false };
+    let iterations = if is_in_load { 3 } else { 900 };
+    let job =
+        [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": iterations}))?];
+    let pad_bytes = if is_in_load { 20_000 } else { 0 };
+    let spec = Spec { pad_bytes, vertices: Some(1000), ..Spec::new(Model::ChungLu, 4000) };
+    let mut workload =
+        Workload::new(Client::new(World::new(shape, random), adversary), spec, "partial", &job)?;
+    if is_in_load {
+        workload.client.world.network.lock().bandwidths.extend((0..nodes).map(|node| (node, LINK_IN_LOAD)));
+        workload.client.wait(Duration::from_secs(10))?;
+    } else {
+        while !workload.is_loaded(Duration::from_secs(1))? {}
+    }
+
+    let first_epoch = workload.epoch()?;
+    let began = workload.client.world.now();
+    begins_at.set(Some(began + UNSAVED));
+    while !workload.is_loaded(Duration::from_secs(1))? {
+        let now = workload.client.world.now();
+        if (began + UNSAVED + DOWN_WITHIN..(began + UNSAVED).saturating_add(lasting)).contains(&now) {
+            let status = workload.status()?;
+            ensure!(status.nodes.iter().any(|node| node.state == ProcessState::Down), "{status:?}");
+        }
+    }
+    if !is_in_load {
+        workload.run(&job, Some(1 << 20), true, false, None)?;
+    }
+    let taken = workload.client.world.now() - began;
+    ensure!(taken > UNSAVED + lasting.min(DOWN_WITHIN), "the work took only {taken:?}");
+    let jobs = workload.client.call(|service: Coordinator| async move { service.jobs().await })??;
+    let resumed = jobs.iter().map(|job| job.resumed_from.len() as u64).sum::<u64>();
+    let restarts = workload.epoch()? - first_epoch + resumed;
+
+    begins_at.set(None);
+    workload.client.world.network.lock().bandwidths.clear();
+    if is_in_load {
+        workload.run(&job, None, true, false, None)?;
+    }
+    workload.end((node + 1) % nodes)?;
+    Ok(Cost { restarts, taken })
+}
+
+struct Silencer {
+    silence: Silence,
+    node: HostId,
+    begins_at: Rc<Cell<Option<Duration>>>,
+    lasting: Duration,
+    is_silent: bool,
+}
+
+impl Adversary for Silencer {
+    fn act(&mut self, world: &mut World) {
+        let since = self.begins_at.get().and_then(|at| world.now().checked_sub(at));
+        let is_silent = since.is_some_and(|since| since < self.lasting);
+        if std::mem::replace(&mut self.is_silent, is_silent) == is_silent {
+            return;
+        }
+        let others = match self.silence {
+            Silence::Paused => {
+                let host = &mut world.processes[self.node].as_mut().expect("it runs").host;
+                return if is_silent { host.pause() } else { host.resume() };
+            }
+            Silence::CutFromPeers => Vec::from_iter(0..world.shape.nodes),
+            Silence::CutFromOne => vec![(self.node + 1) % world.shape.nodes],
+            Silence::CutFromAll => world.hosts().collect(),
+        };
+        let others = others.into_iter().filter(|&other| is_silent && other != self.node);
+        world.network.lock().cuts =
+            others.flat_map(|other| [(self.node, other), (other, self.node)]).collect();
+    }
+
+    fn is_finished(&self) -> bool {
+        self.begins_at.get().is_none()
+    }
+}
