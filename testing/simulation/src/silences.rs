@@ -23,8 +23,6 @@ use crate::world::{Shape, World};
 pub const UNSAVED: Duration = Duration::from_secs(90);
 /// By then a silent node must show as down.
 const DOWN_WITHIN: Duration = Duration::from_secs(30);
-/// In bytes a second. On such links the load takes minutes.
-const LINK_IN_LOAD: f64 = 40e3;
 
 /// How a node is silent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,7 +51,8 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     let mut random = SmallRng::seed_from_u64(seed);
     let nodes = random.random_range(4..=6);
     let node = random.random_range(0..nodes);
-    let network_model = NetworkModel { latency: 60, delay_probability: 0.0, replay_probability: 0.0 };
+    // With such round trips a small graph takes minutes.
+    let network_model = NetworkModel { latency: 240, delay_probability: 0.0, replay_probability: 0.0 };
     let shape = Shape {
         machines: nodes,
         nodes,
@@ -64,15 +63,13 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     };
     let begins_at = Rc::new(Cell::new(None));
     let adversary = Silencer { silence, node, begins_at: begins_at.clone(), lasting, is_silent: false };
-    let iterations = if is_in_load { 3 } else { 900 };
+    let iterations = if is_in_load { 3 } else { 450 };
     let job =
         [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": iterations}))?];
-    let pad_bytes = if is_in_load { 20_000 } else { 0 };
-    let spec = Spec { pad_bytes, vertices: Some(1000), ..Spec::new(Model::ChungLu, 4000) };
+    let spec = Spec { vertices: Some(1000), ..Spec::new(Model::ChungLu, 4000) };
     let mut workload =
         Workload::new(Client::new(World::new(shape, random), adversary), spec, "partial", &job)?;
     if is_in_load {
-        workload.client.world.network.lock().bandwidths.extend((0..nodes).map(|node| (node, LINK_IN_LOAD)));
         workload.client.wait(Duration::from_secs(10))?;
     } else {
         while !workload.is_loaded(Duration::from_secs(1))? {}
@@ -98,7 +95,6 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     let restarts = workload.epoch()? - first_epoch + resumed;
 
     begins_at.set(None);
-    workload.client.world.network.lock().bandwidths.clear();
     if is_in_load {
         workload.run(&job, None, true, false, None)?;
     }

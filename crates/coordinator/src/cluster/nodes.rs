@@ -87,7 +87,7 @@ impl Cluster {
             Report::Silent(peer, silence) => self.on_silent_peer(node, &peer, silence),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
-                    self.members.note_reached(peer);
+                    self.members.note_reached(node, peer);
                 }
                 if self.members.note_probe(node, &peer, reached) {
                     self.reconcile_standings();

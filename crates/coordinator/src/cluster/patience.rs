@@ -28,7 +28,7 @@ impl Cluster {
             // A pass is rerouted around a node of another group, and loses nothing.
             let is_in_the_way = |it: &Attempt| it.pass().is_none() || it.group.overlaps(&[peer]);
             let stake = self.stake_in(node, |it| it.group.overlaps(&[node]) && is_in_the_way(it));
-            self.members.bears_silence(peer, silence, &stake)
+            self.members.bears_silence(peer, Some(node), silence, &stake)
         });
         self.members.roster().send(node, Order::Bear(is_borne), &mut self.cx);
     }
@@ -36,7 +36,7 @@ impl Cluster {
     /// Decides which of the nodes that should sit out for a cut keep their work meanwhile.
     pub(super) fn weigh_cuts(&mut self) {
         let ends = self.members.engaged_ends_of_cuts().into_iter();
-        let stakes = ends.map(|node| (node, self.stake_in_silent(node))).collect();
+        let stakes = ends.map(|(node, far_end)| (node, far_end, self.stake_in_silent(node))).collect();
         self.members.weigh_cuts(stakes);
     }
 

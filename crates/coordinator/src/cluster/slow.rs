@@ -14,8 +14,6 @@ use crate::runs::{Attempt, Work};
 const HEAVY_BATCH: u64 = 1_000_000_000;
 /// Work that a change of the ring has stopped runs again within this time.
 const RESTART: Duration = Duration::from_secs(10);
-/// Less work than this is quicker to wait out than to save.
-const WORTH_SAVING: Duration = Duration::from_secs(5);
 
 impl Cluster {
     /// An idle link or disk raises no suspicion, and it is cheapest to find a slow one before work depends on it.
@@ -88,21 +86,11 @@ impl Cluster {
         let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
         let stakes = slow.map(|&node| (node, self.stake_in(node, |_| true))).collect();
         self.members.weigh_shunning(&stakes);
-        self.save_ahead_of_shunning();
-    }
-
-    /// Has the passes of a node that has turned slow save, so that it can be shunned sooner. That is no use to work of which
-    /// less is unsaved than its layouts take.
-    fn save_ahead_of_shunning(&mut self) {
-        for node in self.members.take_new_laggards() {
-            let stake = self.stake_in(node, |_| true);
-            let passes = self.view().computing_passes().filter(|(pass, attempt)| {
-                attempt.group.overlaps(&[node]) && pass.record.options.checkpoint_every.is_none()
-            });
-            let passes = Vec::from_iter(passes.map(|(pass, _)| pass.record.id));
-            if stake.unsaved > stake.rebuilding.max(WORTH_SAVING) {
-                passes.into_iter().for_each(|id| self.ask_for_checkpoint(id));
-            }
-        }
+        let to_save = stakes.iter().filter(|(node, stake)| self.members.take_call_to_save(**node, stake));
+        let laggards = Vec::from_iter(to_save.map(|(&node, _)| node));
+        let passes = self.view().computing_passes().filter(|(pass, attempt)| {
+            attempt.group.overlaps(&laggards) && pass.record.options.checkpoint_every.is_none()
+        });
+        Vec::from_iter(passes.map(|(pass, _)| pass.record.id)).into_iter().for_each(|id| self.ask_for_checkpoint(id));
     }
 }

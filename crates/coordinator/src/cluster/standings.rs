@@ -48,6 +48,10 @@ impl Cluster {
             self.members.next_epoch(&mut self.cx);
         }
         self.runs.stop_where(is_doomed, self.members.roster(), &mut self.cx);
+        // A node that was kept for those attempts' sake must not be given their successors.
+        if self.members.awaits_silent_nodes() {
+            self.members.request_judgement();
+        }
     }
 
     /// Once nothing runs, has the nodes drop whatever the runs that a failure stopped have left on their links.

@@ -41,8 +41,7 @@ impl Stake {
 pub(super) struct Patience {
     /// The time that giving nodes up has lately thrown away.
     pub thrown_away: Duration,
-    /// The silent node that was last given up, and until when waiting for it would have been quicker.
-    given_up: Option<(NodeId, Duration)>,
+    given_up: Option<GivenUp>,
     silences: BTreeMap<NodeId, Silences>,
     /// The nodes that work waits for, although the leader has not heard them for a failure timeout.
     unheard: BTreeSet<NodeId>,
@@ -50,12 +49,21 @@ pub(super) struct Patience {
     cut_off: BTreeSet<NodeId>,
 }
 
+/// The silent node that was last given up.
+struct GivenUp {
+    node: NodeId,
+    /// The node that could not reach it, unless that was the leader.
+    witness: Option<NodeId>,
+    /// If it answers before then, waiting for it would have been quicker.
+    regretted_until: Duration,
+}
+
 /// What one node's silences have cost.
 #[derive(Default)]
 struct Silences {
     lost: Duration,
     /// When it was last known to be silent.
-    until: Duration,
+    until: Option<Duration>,
 }
 
 impl Patience {
@@ -90,11 +98,11 @@ impl Membership {
 
     /// Charges a node for a `silence` that lasts until now, and says whether the work at `stake` should go on waiting.
     /// Many may report the same silence, and it counts once.
-    pub fn bears_silence(&mut self, node: NodeId, silence: Duration, stake: &Stake) -> bool {
+    pub fn bears_silence(&mut self, node: NodeId, witness: Option<NodeId>, silence: Duration, stake: &Stake) -> bool {
         let Silences { lost, until } = self.patience.silences.entry(node).or_default();
-        let since = self.now.saturating_sub(silence).max(*until);
-        *lost = lost.saturating_sub((since - *until) / SECONDS_TO_FORGET_ONE) + (self.now - since);
-        *until = self.now;
+        let passed = until.replace(self.now).map_or(silence, |until| self.now - until);
+        let sound = passed.saturating_sub(silence);
+        *lost = lost.saturating_sub(sound / SECONDS_TO_FORGET_ONE) + (passed - sound);
         let lost = *lost;
         if stake.runs.is_empty() {
             return false;
@@ -107,7 +115,7 @@ impl Membership {
                 ?price,
                 "work waits no longer for a silent node"
             );
-            self.patience.given_up = Some((node, self.now + stake.forfeit()));
+            self.patience.given_up = Some(GivenUp { node, witness, regretted_until: self.now + stake.forfeit() });
         }
         lost < price
     }
@@ -117,7 +125,7 @@ impl Membership {
     pub fn bears_unheard(&mut self, node: NodeId, stake: &Stake) -> bool {
         let silence = self.detector.silence_of(node);
         let is_borne =
-            silence < self.failure_timeout * (STRETCH + 1) && self.bears_silence(node, silence, stake);
+            silence < self.failure_timeout * (STRETCH + 1) && self.bears_silence(node, None, silence, stake);
         if !is_borne || self.patience.unheard.insert(node) {
             warn!(node = self.roster.process(node).id, is_borne, "a node has fallen silent");
             self.has_news = true;
@@ -125,26 +133,28 @@ impl Membership {
         is_borne
     }
 
-    /// The nodes that should sit out for a cut, and that runs still rely on.
-    pub fn engaged_ends_of_cuts(&self) -> Vec<NodeId> {
+    /// The nodes that should sit out for a cut and that runs still rely on, each with the other end.
+    pub fn engaged_ends_of_cuts(&self) -> BTreeMap<NodeId, NodeId> {
         if self.cuts.is_empty() {
-            return Vec::new();
+            return BTreeMap::new();
         }
-        let ends = self.cover_of_cuts(&self.favoured).into_keys();
-        ends.filter(|&id| self.roster.get(id).is_some_and(|node| node.duty > Duty::None)).collect()
+        let mut ends = self.cover_of_cuts(&self.favoured);
+        ends.retain(|&id, _| self.roster.get(id).is_some_and(|node| node.duty > Duty::None));
+        ends
     }
 
     /// Decides which of those are waited for. A probe that fails has met a timeout of silence.
-    pub fn weigh_cuts(&mut self, stakes: Vec<(NodeId, Stake)>) {
-        let borne =
-            stakes.into_iter().filter(|(node, stake)| self.bears_silence(*node, self.failure_timeout, stake));
-        self.patience.cut_off = borne.map(|(node, _)| node).collect();
+    pub fn weigh_cuts(&mut self, stakes: Vec<(NodeId, NodeId, Stake)>) {
+        let timeout = self.failure_timeout;
+        let borne = stakes.into_iter().filter(|(node, far_end, stake)| self.bears_silence(*node, Some(*far_end), timeout, stake));
+        self.patience.cut_off = borne.map(|(node, ..)| node).collect();
     }
 
-    /// Notes that a probe has reached a node. If that has just been given up, the next one is waited for longer.
-    pub fn note_reached(&mut self, node: NodeId) {
-        if let Some((_, until)) = self.patience.given_up.take_if(|(given_up, _)| *given_up == node) {
-            self.patience.thrown_away += until.saturating_sub(self.now);
+    /// Notes that a probe has got through. If that link has just been given up, the next is waited for longer.
+    pub fn note_reached(&mut self, from: NodeId, to: NodeId) {
+        let was_wrong = |it: &mut GivenUp| it.node == to && it.witness.is_none_or(|witness| witness == from);
+        if let Some(given_up) = self.patience.given_up.take_if(was_wrong) {
+            self.patience.thrown_away += given_up.regretted_until.saturating_sub(self.now);
         }
     }
 

@@ -19,6 +19,9 @@ use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 
+/// Less work than this is quicker to wait out than to save.
+const WORTH_SAVING: Duration = Duration::from_secs(5);
+
 impl Membership {
     pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
         let node = self.roster.node_mut(id);
@@ -98,12 +101,12 @@ impl Membership {
         }
     }
 
-    /// The slow nodes that have begun to hold work back since this was last asked.
-    pub fn take_new_laggards(&mut self) -> Vec<NodeId> {
-        let laggards = self.health.tolls_mut().filter(|(_, toll)| toll.holds_back && !toll.lost.is_zero());
-        laggards
-            .filter_map(|(node, toll)| (!std::mem::replace(&mut toll.is_announced, true)).then_some(node))
-            .collect()
+    /// Says once for each verdict that a node's passes should save, so that it can be shunned sooner. That is no use while less is
+    /// unsaved than their layouts take.
+    pub fn take_call_to_save(&mut self, node: NodeId, stake: &Stake) -> bool {
+        let is_worth_it = stake.unsaved > stake.rebuilding.max(WORTH_SAVING);
+        let toll = self.health.tolls_mut().find(|(slow, toll)| *slow == node && toll.holds_back && !toll.lost.is_zero());
+        toll.is_some_and(|(_, toll)| is_worth_it && !std::mem::replace(&mut toll.is_announced, true))
     }
 
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.

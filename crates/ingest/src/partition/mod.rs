@@ -38,6 +38,8 @@ mod sample;
 mod tests;
 mod votes;
 
+use std::ops::Range;
+
 use phantom_bsp::Result;
 use tracing::debug;
 
@@ -64,6 +66,13 @@ const MOST_LEVELS: usize = 24;
 /// A level goes to one node once it has no more vertices than this, nor than this share of one node's finest level.
 const MOST_GATHERED: u64 = 1 << 18;
 const GATHERED_ONE_IN: u64 = 4;
+
+/// A load's progress on the way to the coarsest level, and back. A level takes dozens of barriers however small it is, which
+/// is most of a load on machines that stall.
+const COARSENING: Range<f64> = 0.5..0.55;
+const REFINING: Range<f64> = 0.55..0.6;
+/// Progress advances with each of so many levels, the finest.
+const COUNTED_LEVELS: f64 = 5.0;
 
 /// The share of the edges' weight that must come together, within a part or within a cell, to repay moving them all.
 const WORTH_MOVING: f64 = 0.15;
@@ -203,6 +212,7 @@ impl<'a> Hierarchy<'a> {
             let (contraction, coarser) =
                 contract::contract(loader, rounds, &level, labels, line, depth).await?;
             debug!(depth, "a level is contracted");
+            loader.output.report_progress(COARSENING, ((depth + 1) as f64 / COUNTED_LEVELS).min(1.0));
             self.levels.push((std::mem::replace(&mut level, coarser), contraction));
         }
         Ok(Some(level))

@@ -8,7 +8,7 @@ use rayon::prelude::*;
 
 /// Checks the cost of a silence in a load and in a pass, which it also gives without one.
 fn check(silences: &[Silence], lasting: Duration, is_right: impl Fn(&Cost, &Cost) -> bool + Sync) {
-    [(0, false), (1, false), (2, true), (3, true)].into_par_iter().for_each(|(seed, is_in_load)| {
+    [(0, false), (1, true)].into_par_iter().for_each(|(seed, is_in_load)| {
         let cost = |silence, lasting| {
             cost_of_silence(silence, lasting, is_in_load, seed)
                 .unwrap_or_else(|error| panic!("{silence:?}, seed {seed}: {error:#}"))

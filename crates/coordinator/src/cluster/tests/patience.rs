@@ -121,6 +121,18 @@ fn each_false_alarm_at_least_doubles_the_patience() {
 }
 
 #[test]
+fn a_link_that_stays_cut_is_waited_for_only_once_although_others_reach_both_ends() {
+    let mut rig = Rig::with_unsaved_work(60);
+    rig.seconds_borne(0, 2);
+    rig.tell(2, Report::Probed(address(0), false));
+    rig.fail(0, Fault::Network(Some(address(2)), "it was silent".into()));
+    rig.tell(1, Report::Probed(address(2), true));
+    rig.wait(1);
+    assert_eq!((rig.pass().1.len(), rig.job(2).resumed_from), (5, vec![0]));
+    assert_eq!(rig.seconds_borne(3, 4), 8);
+}
+
+#[test]
 fn a_pass_does_not_wait_for_a_node_that_only_stores_for_it() {
     let mut rig = Rig::new(6, None);
     rig.submit_to("g", vec![lone(0, "a")], 3);

@@ -117,7 +117,8 @@ fn at_the_real_size_a_slow_machine_and_a_lost_one_each_stop_the_passes_only_for_
     let end = night.finish();
     assert_eq!(night.smallest_group(), 126);
     assert!((0..end).filter(|&second| night.running_at(second).is_empty()).count() < 50, "{night}");
-    assert!(night.running_at(160).len() >= 3, "{night}");
+    // Minutes of work wait 32 s for a silent machine, and not 8.
+    assert!(night.running_at(160 + 24).len() >= 3, "{night}");
 }
 
 #[test]

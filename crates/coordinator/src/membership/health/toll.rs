@@ -13,6 +13,8 @@ use crate::ids::NodeId;
 
 /// At most one node in this many is shunned.
 pub const ONE_IN: usize = 3;
+/// The longest that a verdict is taken to have needed. A node may join a machine whose link was found slow long ago.
+const VERDICT: Duration = Duration::from_secs(10);
 
 /// The account of one node, for as long as it is slow.
 #[derive(Default)]
@@ -47,8 +49,11 @@ impl Health {
                 .get_or_insert_with(|| self.pace_of_the_rest(peers, finding.resource, now));
             let pace = pace.min(finding.typical);
             let share = self.share_lost(peers, peer, finding, pace, now);
-            let charged = |toll: Toll| Toll { lost: toll.lost + elapsed.mul_f64(share), ..toll };
-            let mut toll = earlier.remove(&peer.id).map(charged).unwrap_or_default();
+            // A node is slow for a while before its verdict.
+            let time =
+                if earlier.contains_key(&peer.id) { elapsed } else { (now - finding.since).min(VERDICT) };
+            let mut toll = earlier.remove(&peer.id).unwrap_or_default();
+            toll.lost += time.mul_f64(share);
             let latest = self.watches[finding.resource as usize].latest_speed(peer.id);
             toll.holds_back = latest.unwrap_or(finding.speed) * MARGIN <= pace;
             self.tolls.insert(peer.id, toll);

@@ -51,6 +51,8 @@ pub struct Finding {
     pub resource: Resource,
     pub speed: f64,
     pub typical: f64,
+    /// When the first of the low measurements was made that led to it.
+    pub since: Duration,
 }
 
 impl fmt::Display for Finding {
@@ -74,6 +76,8 @@ pub struct Verdict {
     /// How many measurements in a row have contradicted the verdict, and when the last one did.
     contradictions: u32,
     contradicted_at: Duration,
+    /// When the first of them did.
+    doubted_since: Duration,
     /// How often it has become slow without a long time of health in between.
     episodes: u32,
 }
@@ -118,13 +122,19 @@ impl Verdict {
             self.contradictions = if is_processor { self.contradictions.saturating_sub(1) } else { 0 };
         } else if speed.at_most < threshold && self.contradict(now) >= strikes {
             self.episodes = if self.age(now) < RELAPSE_MEMORY { self.episodes + 1 } else { 1 };
-            self.change(Some(Finding { resource, speed: speed.at_most, typical }), now);
+            self.change(
+                Some(Finding { resource, speed: speed.at_most, typical, since: self.doubted_since }),
+                now,
+            );
         }
     }
 
     /// Returns how many contradictions there have now been in a row.
     fn contradict(&mut self, now: Duration) -> u32 {
         self.contradictions = if self.is_in_doubt(now) { self.contradictions + 1 } else { 1 };
+        if self.contradictions == 1 {
+            self.doubted_since = now;
+        }
         self.contradicted_at = now;
         self.contradictions
     }
