@@ -91,6 +91,8 @@ impl Cluster {
         let passes = self.view().computing_passes().filter(|(pass, attempt)| {
             attempt.group.overlaps(&laggards) && pass.record.options.checkpoint_every.is_none()
         });
-        Vec::from_iter(passes.map(|(pass, _)| pass.record.id)).into_iter().for_each(|id| self.ask_for_checkpoint(id));
+        Vec::from_iter(passes.map(|(pass, _)| pass.record.id))
+            .into_iter()
+            .for_each(|id| self.ask_for_checkpoint(id));
     }
 }

@@ -98,7 +98,13 @@ impl Membership {
 
     /// Charges a node for a `silence` that lasts until now, and says whether the work at `stake` should go on waiting.
     /// Many may report the same silence, and it counts once.
-    pub fn bears_silence(&mut self, node: NodeId, witness: Option<NodeId>, silence: Duration, stake: &Stake) -> bool {
+    pub fn bears_silence(
+        &mut self,
+        node: NodeId,
+        witness: Option<NodeId>,
+        silence: Duration,
+        stake: &Stake,
+    ) -> bool {
         let Silences { lost, until } = self.patience.silences.entry(node).or_default();
         let passed = until.replace(self.now).map_or(silence, |until| self.now - until);
         let sound = passed.saturating_sub(silence);
@@ -115,7 +121,8 @@ impl Membership {
                 ?price,
                 "work waits no longer for a silent node"
             );
-            self.patience.given_up = Some(GivenUp { node, witness, regretted_until: self.now + stake.forfeit() });
+            self.patience.given_up =
+                Some(GivenUp { node, witness, regretted_until: self.now + stake.forfeit() });
         }
         lost < price
     }
@@ -146,7 +153,9 @@ impl Membership {
     /// Decides which of those are waited for. A probe that fails has met a timeout of silence.
     pub fn weigh_cuts(&mut self, stakes: Vec<(NodeId, NodeId, Stake)>) {
         let timeout = self.failure_timeout;
-        let borne = stakes.into_iter().filter(|(node, far_end, stake)| self.bears_silence(*node, Some(*far_end), timeout, stake));
+        let borne = stakes
+            .into_iter()
+            .filter(|(node, far_end, stake)| self.bears_silence(*node, Some(*far_end), timeout, stake));
         self.patience.cut_off = borne.map(|(node, ..)| node).collect();
     }
 

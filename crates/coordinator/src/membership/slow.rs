@@ -105,7 +105,10 @@ impl Membership {
     /// unsaved than their layouts take.
     pub fn take_call_to_save(&mut self, node: NodeId, stake: &Stake) -> bool {
         let is_worth_it = stake.unsaved > stake.rebuilding.max(WORTH_SAVING);
-        let toll = self.health.tolls_mut().find(|(slow, toll)| *slow == node && toll.holds_back && !toll.lost.is_zero());
+        let toll = self
+            .health
+            .tolls_mut()
+            .find(|(slow, toll)| *slow == node && toll.holds_back && !toll.lost.is_zero());
         toll.is_some_and(|(_, toll)| is_worth_it && !std::mem::replace(&mut toll.is_announced, true))
     }
 
