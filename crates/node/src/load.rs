@@ -375,7 +375,7 @@ struct ShardWriter {
     /// The most that may be kept. With more, there would be no room to lay it out while it is stored.
     room: u64,
     /// The progress that was last reported, on the node that reports it.
-    percent: Option<AtomicU32>,
+    thousandths: Option<AtomicU32>,
     faults: mpsc::Sender<Fault>,
     allowance: Option<Allowance>,
     /// How many bytes it has been given, and how many of those are properties or edge columns.
@@ -415,7 +415,7 @@ impl ShardWriter {
             properties,
             kept: Mutex::default(),
             room: shares.work / 4,
-            percent: (order.peers.rank == 0).then(AtomicU32::default),
+            thousandths: (order.peers.rank == 0).then(AtomicU32::default),
             faults,
             allowance: order.allowance,
             bytes: AtomicU64::new(0),
@@ -514,8 +514,8 @@ impl Sink for SharedWriter {
     }
 
     fn progress(&self, fraction: f64) {
-        let percent = (fraction * 100.0) as u32;
-        if self.0.percent.as_ref().is_some_and(|reported| reported.fetch_max(percent, Relaxed) < percent) {
+        let thousandths = (fraction * 1000.0) as u32;
+        if self.0.thousandths.as_ref().is_some_and(|it| it.fetch_max(thousandths, Relaxed) < thousandths) {
             self.0.run.report(Event::Loading(fraction));
         }
     }

@@ -52,7 +52,11 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     let nodes = random.random_range(4..=6);
     let node = random.random_range(0..nodes);
     // With such round trips a small graph takes minutes.
-    let network_model = NetworkModel { latency: 240, delay_probability: 0.0, replay_probability: 0.0 };
+    let network_model = NetworkModel {
+        latency: if is_in_load { 800 } else { 240 },
+        delay_probability: 0.0,
+        replay_probability: 0.0,
+    };
     let shape = Shape {
         machines: nodes,
         nodes,
@@ -66,7 +70,11 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     let iterations = if is_in_load { 3 } else { 450 };
     let job =
         [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": iterations}))?];
-    let spec = Spec { vertices: Some(1000), ..Spec::new(Model::ChungLu, 4000) };
+    let spec = if is_in_load {
+        Spec { vertices: Some(20_000), ..Spec::new(Model::Payments, 40_000) }
+    } else {
+        Spec::new(Model::ChungLu, 4000)
+    };
     let mut workload =
         Workload::new(Client::new(World::new(shape, random), adversary), spec, "partial", &job)?;
     if is_in_load {

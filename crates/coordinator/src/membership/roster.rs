@@ -91,6 +91,11 @@ impl Roster {
         self.nodes.get(&node).is_some_and(Node::is_hung)
     }
 
+    /// Whether a node has a session, and would not answer a call for its disk all the same.
+    pub fn is_mute(&self, node: NodeId) -> bool {
+        self.is_hung(node) || self.standing(node) == Standing::Unheard
+    }
+
     /// One that has left the cluster is down.
     pub fn standing(&self, node: NodeId) -> Standing {
         self.nodes.get(&node).map_or(Standing::Down, |node| node.standing)

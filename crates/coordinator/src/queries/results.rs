@@ -155,7 +155,7 @@ fn may_name_source(view: View, job: &JobRecord) -> bool {
 fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
     let roster = view.members.roster();
     // Clients ask the first holder first.
-    holders.sort_by_key(|&node| (roster.is_hung(node), roster.is_slow(node)));
+    holders.sort_by_key(|&node| (roster.is_mute(node), roster.is_slow(node)));
     Blob { name, holders: holders.into_iter().map(|node| roster.process(node).url.clone()).collect() }
 }
 

@@ -419,7 +419,7 @@ impl Replication {
             .workers
             .iter()
             .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
-        let answers = |node: &NodeId| !roster.is_hung(*node) && !members.bypassed().contains(node);
+        let answers = |node: &NodeId| !roster.is_mute(*node) && !members.bypassed().contains(node);
         let mut plan = RepairPlan::new(idle.map(|(&node, _)| node).filter(answers), awaited.clone());
         let has_enough_machines = members.too_few_machines().is_none();
         // Nothing else is moved for a silent machine, which may yet speak.

@@ -13,7 +13,7 @@ use super::arrangement::ArrangementId;
 use super::departure::{Evidence, family_of};
 use super::entry::Entry;
 use crate::ids::NodeId;
-use crate::membership::{Membership, Roster};
+use crate::membership::{Membership, Roster, Standing};
 
 /// Answers that hold only until replication or membership changes, so a survey is never kept beyond one event.
 #[derive(Default)]
@@ -100,8 +100,11 @@ impl Survey {
         let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
         let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
-        let is_down =
-            |node| roster.contains(node) && roster.session_of(node).is_none() && !roster.is_hung(node);
+        let is_down = |node| {
+            roster.contains(node)
+                && matches!(roster.standing(node), Standing::Down | Standing::Unheard)
+                && !roster.is_hung(node)
+        };
         let counted = holders.filter(|&node| {
             (members.standing(node).copies_count() || is_down(node)) && !roster.process(node).spot
         });

@@ -6,6 +6,7 @@
 //! every node about what the heaviest clusters weigh, and the others do not matter.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use hashbrown::HashTable;
 use phantom_bsp::{Gathered, Result, Sums};
@@ -26,6 +27,9 @@ const NO_CLUSTER: Label = UNCHANGED - 1;
 /// The finest level needs the most rounds, because its arcs say the least.
 const FINEST_ROUNDS: usize = 7;
 const COARSER_ROUNDS: usize = 3;
+
+/// A load's progress through the rounds of the finest level.
+const PROGRESS: Range<f64> = 0.5..0.53;
 
 /// The next round is the last once a round encloses less than this much more weight, in proportion.
 const SETTLED: f64 = 0.15;
@@ -127,6 +131,9 @@ pub async fn label(
     let mut last_round = if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } - 1;
     let mut enclosed_before = 0;
     for number in 0.. {
+        if depth == 0 {
+            loader.output.report_progress(PROGRESS, number as f64 / FINEST_ROUNDS as f64);
+        }
         let witnessed = witnesses.iter().map(|witness| (labels[witness.local][witness.rank], witness.weight));
         let witnessed = Gathered(witnessed.collect());
         let held = match number {

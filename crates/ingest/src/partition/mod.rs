@@ -67,12 +67,10 @@ const MOST_LEVELS: usize = 24;
 const MOST_GATHERED: u64 = 1 << 18;
 const GATHERED_ONE_IN: u64 = 4;
 
-/// A load's progress on the way to the coarsest level, and back. A level takes dozens of barriers however small it is, which
-/// is most of a load on machines that stall.
-const COARSENING: Range<f64> = 0.5..0.55;
-const REFINING: Range<f64> = 0.55..0.6;
-/// Progress advances with each of so many levels, the finest.
-const COUNTED_LEVELS: f64 = 5.0;
+/// A load's progress through the levels above the finest, on the way to the coarsest and back. A level takes dozens of barriers
+/// however small it is, and on machines that stall those are most of a load.
+const COARSENING: Range<f64> = 0.53..0.55;
+const REFINING: Range<f64> = 0.55..0.56;
 
 /// The share of the edges' weight that must come together, within a part or within a cell, to repay moving them all.
 const WORTH_MOVING: f64 = 0.15;
@@ -212,7 +210,7 @@ impl<'a> Hierarchy<'a> {
             let (contraction, coarser) =
                 contract::contract(loader, rounds, &level, labels, line, depth).await?;
             debug!(depth, "a level is contracted");
-            loader.output.report_progress(COARSENING, ((depth + 1) as f64 / COUNTED_LEVELS).min(1.0));
+            loader.output.report_progress(COARSENING, 1.0 - 1.0 / (depth + 2) as f64);
             self.levels.push((std::mem::replace(&mut level, coarser), contraction));
         }
         Ok(Some(level))
@@ -226,6 +224,7 @@ impl<'a> Hierarchy<'a> {
     ) -> Result<Arrangement> {
         let Self { loader, line, .. } = self;
         while let Some((level, contraction)) = self.levels.pop() {
+            loader.output.report_progress(REFINING, 1.0 / (self.depth() + 1) as f64);
             positions = contraction.project(loader, rounds, &positions, line).await?;
             locality = refine::refine(loader, rounds, &level, line, &mut positions, self.depth()).await?;
         }

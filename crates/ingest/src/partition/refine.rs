@@ -2,6 +2,8 @@
 //!
 //! All vertices decide at once. [`Quotas`] then say which of them may change parts.
 
+use std::ops::Range;
+
 use bytemuck::cast;
 use phantom_bsp::{Error, Reduce, Result, Sums};
 use serde::{Deserialize, Serialize};
@@ -19,6 +21,9 @@ use crate::loader::{Loader, Rounds};
 /// The most rounds. On the finest level, one sends less than a hundredth of the cut costs in a night.
 const FINEST_ROUNDS: usize = 16;
 const COARSER_ROUNDS: usize = 2;
+
+/// A load's progress through the rounds of the finest level.
+const PROGRESS: Range<f64> = 0.56..0.6;
 
 /// Refinement ends once a round would gain less than this share of the weight that is cut, or has gained less than half of that.
 const SETTLED: f64 = 0.03;
@@ -70,6 +75,9 @@ pub async fn refine(
     let mut fetched = ghosts.blank(loader);
     let mut earlier_places: Option<Vec<Vec<u32>>> = None;
     for number in 0..if depth == 0 { FINEST_ROUNDS } else { COARSER_ROUNDS } {
+        if depth == 0 {
+            loader.output.report_progress(PROGRESS, number as f64 / FINEST_ROUNDS as f64);
+        }
         let places: Vec<Vec<u32>> =
             loader.map_local(|local| positions[local].iter().map(|&at| line.place_at(at)).collect());
         match earlier_places.take() {

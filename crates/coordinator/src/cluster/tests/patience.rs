@@ -40,6 +40,8 @@ fn a_silent_node_is_down_and_its_copies_are_made_anew_while_its_pass_waits_and_t
     let (run, epoch) = (rig.pass().0, rig.cluster.status().epoch);
     let held = Vec::from_iter(rig.disks[2].keys().copied());
     assert_eq!(rig.hush(2..3, 9), 5);
+    let manifest = crate::queries::results::manifest(rig.cluster.view(), JobId(1), &[], &[], None).unwrap();
+    assert!(manifest.parts.iter().all(|part| part.output.holders[0] != "url2"));
     rig.wait(15);
     for part in held {
         assert_eq!(rig.disks.iter().filter(|disk| disk.contains_key(&part)).count(), 3, "{part:?}");

@@ -29,12 +29,6 @@ fn a_pass_resumes_without_a_slow_node_which_works_again_once_it_has_recovered() 
     rig.checkpoint(3, 0..4);
     rig.slow_down(1);
     assert_eq!(rig.slow_nodes(), [1]);
-    assert_eq!(
-        rig.members_of_pass(),
-        [0, 1, 2, 3],
-        "it has yet to cost as much as the work since the checkpoint"
-    );
-    rig.wait(4);
     assert_eq!(rig.members_of_pass(), [0, 2, 3]);
     assert_eq!(rig.job(1).resumed_from, [3]);
     for route in rig.pass().1.values().flat_map(|pass| &pass.routes) {

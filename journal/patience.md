@@ -1,0 +1,47 @@
+# How long work waits for a slow or silent machine
+
+**Problem.** On 128 sound machines Phantom began 16 epochs in 16 minutes. Four nodes were shunned within a second of their verdicts,
+and each of those threw away 6 to 18 s, because the first 20 s of the price were free. Calls to two live machines timed out, and began
+eight epochs in two seconds. And the transport broke an exchange after 8 s of silence, although TCP outlasts far longer cuts.
+
+**Decision.** One rule, that of renting or buying skis: wait until the waiting has cost as much as giving up would. That costs at most
+twice the best choice in hindsight. The transport asks, and only the leader, which knows what is unsaved, answers.
+
+## What each change gains
+
+None of this has run on 128 machines. The host was busy, so times on real processes are rough.
+
+| change | measured by | before | after |
+|---|---|---|---|
+| No free 20 s; the latest measurement must be 1.5 times under the next slowest | a load on 12 nodes, of which another is stopped for four fifths of the time every 5 s | restarted at its verdicts | 1 start, in 34, 35 and 37 s. With all so slow, 88 to 97 s |
+| A save when a node turns slow | the state machine, with 200 s unsaved | shunned at the price of all 200 s | shunned within 5 s of the checkpoint |
+| Patience with silence | the simulation: a pass of 150 s, struck at 90 s | restarts at 8 s | a pause of 12 s costs 12 to 15 s, and a cut of 25 s costs 23 to 24 s. Nothing restarts |
+| Its cost | the same, with a fault that stays | about 8 s of waiting | 32 s if the leader does not hear the node (260 s in all), and 90 s for a cut between nodes (320 to 328 s) |
+| Its cost at the real size | the modelled night, with a machine silent for good | 8 s of waiting | 32 s |
+
+## Options
+
+- **The leader sends each node a timeout.** It needs no question, but the leader would not learn of the cut, so `status` could not show it
+  and new work would not avoid it. Not built.
+- **A longer failure timeout while work is long.** New work, downloads and repair would wait too. Not built. A node that is waited for
+  has a standing of its own instead, which takes no work and keeps what it has.
+- **No limit for a node that the leader does not hear.** A node drops its work after 28 s without a leader, so waiting longer helps only
+  with a pause. A loss of power is likelier, and would cost minutes. The limit is 32 s.
+- **Giving up always adds to the next price,** as shunning does. A machine that is really dead would then make the next one dearer. So a
+  silence adds only what waiting would have saved, once a probe shows that. This replaced the count of false alarms, and the longer
+  timeout of exchanges with over 128 members.
+- **No hedge.** It stays for work whose price is under 32 s, which it leaves as it was. Small nights were not measured without it.
+
+## What failed
+
+- At first any probe that reached the node counted as proof of a false alarm. Across a cut between two nodes the others reach both, so the
+  next attempt waited for the same cut again: 408 s and two restarts, against 320 s and one. Only the node that had lost it counts now.
+- With the free 20 s gone, young work waited for a node that had been slow from its start, since the seconds before the verdict counted
+  as work. A node is now charged from its first low measurement.
+
+## The load's stall under stolen time
+
+A load's progress stood still for 21 s at any size, so a timer was suspected. There is none. The search for a placement takes hundreds of
+barriers whatever the size, each waits for whichever machine is stopped, and it reported nothing between 50 and 60%. On 16 nodes at
+1.6e6 edges the search took 5.2 s of a load of 7.4 s. It now reports each round and level. **The load is no quicker for that.** That needs fewer
+barriers in the search.
