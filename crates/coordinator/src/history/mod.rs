@@ -74,12 +74,15 @@ const FEW_NODES: usize = 32;
 const RECOVERING: &str = "recovering";
 /// The name under which an embedded catalogue says on which machine and in which folder it was last led.
 const HOME: &str = "home";
+/// The name under which it has the [lock](Config::lock) of the last leader for which the nodes vouched.
+const LOCK: &str = "lock";
 
 /// What a leader's coordinator was started with.
 pub struct Setting {
     /// Where that runs.
     pub place: Voter,
     pub folder: String,
+    pub lock: Option<String>,
     /// Where nodes reach it.
     pub address: Address,
     /// On how many machines everything is stored.
@@ -93,6 +96,7 @@ impl Setting {
         Self {
             place: Voter::of(&config.process),
             folder: config.process.dir.clone(),
+            lock: config.lock.clone(),
             address: config.address.clone(),
             copies: config.copies,
             failure_timeout: config.failure_timeout,
@@ -147,8 +151,11 @@ pub struct History {
     is_recovering: bool,
     /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
     is_founding: bool,
-    /// Its [`HOME`] when this leader took over.
+    /// Its [`HOME`] and its [`LOCK`] when this leader took over.
     last_home: Option<Bytes>,
+    last_lock: Option<String>,
+    /// Whether it is embedded, and has yet to be vouched for under this leader's lock.
+    has_new_lock: bool,
     took_over_at: Duration,
     /// When the last step began.
     stepped_at: Duration,
@@ -277,9 +284,7 @@ impl History {
         let listed = listed.unwrap_or_else(|| {
             let everyone = nodes.filter(|process| is_used && !process.spot).map(Voter::of);
             let record = VotersRecord { sets: vec![everyone.collect()], ..Default::default() };
-            if !record.sets[0].is_empty() {
-                cx.write(record.put());
-            }
+            cx.write(record.put());
             record
         });
         let mut history = Self {
@@ -289,6 +294,8 @@ impl History {
             strangers: Strangers::default(),
             touch: Touch::new(contents),
             census: Census::default(),
+            last_lock: contents.get(LOCK).and_then(|text| serde_json::from_slice(text).ok()),
+            has_new_lock: false,
             setting,
             is_shared: false,
             is_founding: false,
@@ -309,6 +316,7 @@ impl History {
     /// original may still have its leader.
     pub fn note_store(&mut self, is_shared: bool, cx: &mut Context) {
         self.is_shared = is_shared;
+        self.has_new_lock = !is_shared && (self.last_lock.is_none() || self.last_lock != self.setting.lock);
         self.record_address(cx);
         let home =
             Bytes::from(serde_json::json!([self.setting.place.machine, self.setting.folder]).to_string());
@@ -390,7 +398,7 @@ impl History {
             && !self.may_yet_hear_strangers(root, cx.now())
             && self.is_proven(testimonies)
         {
-            self.become_sound(cx);
+            self.become_sound(root, cx);
             self.bring_up_to_date(|_| true, root, cx);
         }
         if self.strangers.machines() > 0 && self.own_machines() >= self.setting.copies {
@@ -430,7 +438,7 @@ impl History {
         if self.is_unproven() {
             root.accept_loss(cx);
         }
-        self.become_sound(cx);
+        self.become_sound(root, cx);
         self.doubt = None;
         self.quorum.replace(self.set_of(voters));
         self.list_voters(root, cx);
@@ -444,7 +452,19 @@ impl History {
             && self.quorum.can_go_on_with(|node| self.turnout.is_able(node) || nodes.contains(node))
     }
 
-    fn become_sound(&mut self, cx: &mut Context) {
+    fn become_sound(&mut self, root: &mut Root, cx: &mut Context) {
+        if std::mem::take(&mut self.has_new_lock) {
+            cx.write(Change::Put(LOCK.into(), serde_json::json!(self.setting.lock).to_string().into()));
+            // Whoever has this leader's lease can then show the last that it has been replaced, should that be started again.
+            if root.latest_stamp().is_some() {
+                self.census.review(root);
+                self.stamp(root, cx);
+            }
+        }
+        // No node can be given a vote until it has a stamp.
+        if root.latest_stamp().is_none() {
+            root.draw_stamp(cx);
+        }
         self.standing = Standing::Sound;
         if std::mem::take(&mut self.is_recovering) {
             cx.write(Change::Delete(RECOVERING.into()));
@@ -453,8 +473,7 @@ impl History {
 
     /// Ends or begins a step if one is due, and says whether it has.
     fn change_voters(&mut self, now: Duration) -> bool {
-        let wanted =
-            self.turnout.wanted(&self.quorum, self.visible.is_some() && !self.quorum.sets().is_empty());
+        let wanted = self.turnout.wanted(&self.quorum);
         // If a step left out a voter that is back, the cluster would depend on fewer machines until the next.
         let has_returned =
             wanted.iter().any(|it| self.turnout.has_caught_up(&it.node) && self.quorum.is_dropping(&it.node));
@@ -470,7 +489,7 @@ impl History {
         }
         let names = BTreeSet::from_iter(wanted.iter().map(|voter| voter.node.as_str()));
         let is_due = match last {
-            None => true,
+            None => !self.turnout.is_catching_up(),
             Some(last) if self.is_gathering(last, &names, now) => false,
             Some(_) if has_returned => true,
             Some(last) if self.quorum.is_stepping() => last.share_of(|node| names.contains(node)) != Greater,
