@@ -9,7 +9,7 @@ twice the best choice in hindsight. The transport asks, and only the leader, whi
 
 ## What each change gains
 
-None of this has run on 128 machines. The host was busy, so times on real processes are rough.
+None of this has run on 128 machines. The column `before` is from the rules as they were, and was not measured again. The host was busy, so times on real processes are rough.
 
 | change | measured by | before | after |
 |---|---|---|---|
