@@ -249,19 +249,21 @@ impl Node {
         let session = self.session.as_ref()?;
         let cut = cut_from.map(|other| format!("it is cut off from {other}"));
         let danger = || session.is_endangered.then(|| "its disk has damage that it cannot mend".into());
-        let turn = || (self.standing == Standing::HeldBack).then(|| HELD_BACK.into());
-        cut.or_else(turn).or_else(|| session.quarantined_for.clone()).or_else(danger)
+        let absence = || match self.standing {
+            Standing::HeldBack => Some(HELD_BACK.into()),
+            Standing::Unheard => Some("it is silent, and its work waits for it".into()),
+            _ => None,
+        };
+        cut.or_else(absence).or_else(|| session.quarantined_for.clone()).or_else(danger)
     }
 
     /// `cut_from` is the name of the other end of the cut for which it sits out.
     pub fn status(&self, cut_from: Option<&str>) -> NodeStatus {
         NodeStatus {
             process: Process { spot: self.is_spot(), ..self.record.process.clone() },
-            state: match self
-                .session
-                .as_ref()
-                .filter(|_| cut_from.is_none() && self.standing != Standing::HeldBack)
-            {
+            state: match self.session.as_ref().filter(|_| {
+                cut_from.is_none() && !matches!(self.standing, Standing::HeldBack | Standing::Unheard)
+            }) {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,
                 Some(_) => ProcessState::Up,
