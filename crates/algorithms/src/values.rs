@@ -227,7 +227,10 @@ pub fn cells_of(
     word: impl Fn(Vertex, usize) -> u64,
 ) -> Vec<Cell> {
     let first = Function::words_of(all.split(|&it| it == function).next().unwrap_or_default());
-    members.map(|v| [word(v, first), if function.words() == 2 { word(v, first + 1) } else { 0 }])
+    match function.words() {
+        1 => members.map(|v| [word(v, first), 0]),
+        _ => members.map(|v| [word(v, first), word(v, first + 1)]),
+    }
 }
 
 /// The output's column of some cells, unless one of them is an overflow.

@@ -132,8 +132,7 @@ impl ShardColumns<'_> {
         }
         let bytes = self.node.replicas.fetch(output.blob(self.route.shard, 0), &self.route.sources).await?;
         let part = with_room(size_of::<u64>() * self.vertices(), || Part::decode(&bytes))?;
-        let values = part.rows.count() * part.columns.len();
-        let (has_row, columns) = with_room(size_of::<u64>() * values, || part.into_columns());
+        let (has_row, columns) = with_room(part.widened_bytes(), || part.into_columns());
         if has_row.len() != self.vertices() {
             return Err(Fault::Unreadable("a part of a result does not match its shard".into()));
         }

@@ -93,6 +93,18 @@ impl Part {
         (self.rows, self.columns.into_iter().map(PartColumn::widen).collect())
     }
 
+    /// About how much its columns take once they are [widened](Self::into_columns).
+    pub fn widened_bytes(&self) -> usize {
+        let text = |column: &PartColumn| match &column.values {
+            Values::Decimals([_, scale], units) => {
+                let digits = |units: &i128| units.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1;
+                units.iter().map(|units| digits(units).max((*scale).into()) + "-0.".len()).sum()
+            }
+            _ => 0,
+        };
+        self.columns.iter().map(|column| size_of::<u64>() * self.rows.count() + text(column)).sum()
+    }
+
     /// The stored form.
     pub fn encode(&self) -> Vec<u8> {
         assert!(self.columns.len() <= MAX_COLUMNS, "a part has at most {MAX_COLUMNS} columns");

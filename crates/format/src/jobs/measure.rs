@@ -59,11 +59,13 @@ pub enum Purpose {
 
 impl Purpose {
     /// Whether its values keep their type, and are not made floats.
+    #[inline]
     pub fn is_exact(self) -> bool {
         matches!(self, Self::Sum | Self::Extreme | Self::Weight)
     }
 
     /// The most words that one of its values takes.
+    #[inline]
     pub(super) fn term_words(self) -> usize {
         1 + usize::from(self.is_exact())
     }

@@ -1,15 +1,19 @@
 //! The running [`Totals`] of many vertices, in as little room as their fold allows, since each number that is added costs a cache line.
 
 use std::collections::BTreeMap;
+use std::hint::select_unpredictable;
 
 use phantom_runtime::varint;
 
 use super::measure::Purpose;
-use super::numbers::Numbers;
+use super::numbers::{Number, Numbers};
 use super::totals::{Fold, Totals};
 
 /// A plain sum of fewer floats than this is off by under 1e-11 of their sizes.
 const MOST_RECENT: u64 = 1 << 16;
+
+/// How many numbers ahead a position is fetched.
+const AHEAD: usize = 24;
 
 /// Totals by position. No number may be an overflow.
 pub struct Tallies {
@@ -33,7 +37,8 @@ const fn kept_words(fold: Fold) -> usize {
 /// A state that begins with these words.
 #[inline(always)]
 fn padded(words: &[u64]) -> [u64; 4] {
-    std::array::from_fn(|at| words.get(at).copied().unwrap_or(0))
+    let word = |at: usize| if at < words.len() { words[at] } else { 0 };
+    [word(0), word(1), word(2), word(3)]
 }
 
 impl Tallies {
@@ -51,7 +56,7 @@ impl Tallies {
     /// Adds each of the numbers in some words at its position.
     pub fn add(&mut self, positions: &[u32], terms: &[u64]) {
         match self.fold {
-            Fold::Sum => self.add_by(Fold::Sum, positions, terms),
+            Fold::Sum => self.add_floats(positions, terms),
             Fold::ExactSum => self.add_by(Fold::ExactSum, positions, terms),
             Fold::Extremes => self.add_by(Fold::Extremes, positions, terms),
             Fold::ExactExtremes => self.add_by(Fold::ExactExtremes, positions, terms),
@@ -59,10 +64,24 @@ impl Tallies {
         }
     }
 
+    /// The commonest fold has no branch on NULLs.
+    fn add_floats(&mut self, positions: &[u32], terms: &[u64]) {
+        for (at, (&position, &term)) in positions.iter().zip(terms).enumerate() {
+            let (recent, _) = self.recent.as_chunks_mut::<2>();
+            phantom_runtime::prefetch(recent, *positions.get(at + AHEAD).unwrap_or(&0) as usize);
+            let [counts, sum] = &mut recent[position as usize];
+            let is_null = term == Number::NULL.0;
+            *sum = (f64::from_bits(*sum) + f64::from_bits(select_unpredictable(is_null, 0, term))).to_bits();
+            *counts += 1 | u64::from(is_null) << 32;
+            if u64::from(*counts as u32) == MOST_RECENT {
+                self.merge(position as usize, Totals::NOTHING);
+            }
+        }
+    }
+
     /// It is inlined so that each fold has a loop of its own.
     #[inline(always)]
     fn add_by(&mut self, fold: Fold, positions: &[u32], terms: &[u64]) {
-        const AHEAD: usize = 24;
         let width = 1 + kept_words(fold);
         for (at, (&position, term)) in positions.iter().zip(terms.chunks_exact(fold.term_words())).enumerate()
         {
@@ -150,7 +169,7 @@ fn totals_of(fold: Fold, recent: &[u64]) -> Totals {
 mod tests {
     use super::*;
     use crate::jobs::Function::{Count, CountRows, Deviation, Greatest, Least, Sum};
-    use crate::jobs::{Number, Units};
+    use crate::jobs::Units;
 
     /// The totals of a hub that has three `terms` five million times on one node, and one `more` on another.
     fn of_a_hub(fold: Fold, terms: &[u64], more: &[u64]) -> Totals {

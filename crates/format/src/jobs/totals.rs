@@ -63,9 +63,8 @@ impl Fold {
     pub(super) fn merge(self, [a, b]: [State; 2], counts: [u64; 2]) -> State {
         match self {
             Self::Sum => {
-                let ([a, lost_of_a, ..], [b, lost_of_b, ..]) = (a.map(f64::from_bits), b.map(f64::from_bits));
-                let (sum, lost) = two_sum(a, b);
-                [sum, lost_of_a + lost_of_b + lost, 0.0, 0.0].map(f64::to_bits)
+                let (sum, lost) = two_sum(f64::from_bits(a[0]), f64::from_bits(b[0]));
+                [sum.to_bits(), (f64::from_bits(a[1]) + f64::from_bits(b[1]) + lost).to_bits(), 0, 0]
             }
             Self::ExactSum => {
                 let (low, carry) = joined(a)[0].overflowing_add(joined(b)[0]);
@@ -103,12 +102,12 @@ fn two_sum(a: f64, b: f64) -> (f64, f64) {
 
 #[inline]
 fn joined(state: State) -> [u128; 2] {
-    [0, 2].map(|at| u128::from(state[at + 1]) << 64 | u128::from(state[at]))
+    [u128::from(state[1]) << 64 | u128::from(state[0]), u128::from(state[3]) << 64 | u128::from(state[2])]
 }
 
 #[inline]
 fn split([first, second]: [u128; 2]) -> State {
-    [first, first >> 64, second, second >> 64].map(|word| word as u64)
+    [first as u64, (first >> 64) as u64, second as u64, (second >> 64) as u64]
 }
 
 /// A number that sorts as a float does. A [`Number`]'s NaN is positive, and so is above all others, as in SQL.
@@ -150,7 +149,7 @@ impl Totals {
     #[inline]
     pub fn of(fold: Fold, terms: &[u64]) -> Self {
         match fold {
-            Fold::Sum => Self::folding(Fold::Sum, terms),
+            Fold::Sum => Self::adding(terms),
             Fold::ExactSum => Self::folding(Fold::ExactSum, terms),
             Fold::Extremes => Self::folding(Fold::Extremes, terms),
             Fold::ExactExtremes => Self::folding(Fold::ExactExtremes, terms),
@@ -168,10 +167,24 @@ impl Totals {
             state = fold.merge([state, of_term.unwrap_or_default()], [count, of_term.is_some().into()]);
             count += u64::from(of_term.is_some());
         }
-        if fold == Fold::Sum {
-            // So few terms lose too little to be worth the time.
-            state[1] = 0;
+        Self::counted(fold, terms, count, state)
+    }
+
+    /// So few floats lose too little in rounding to be worth keeping.
+    #[inline]
+    fn adding(terms: &[u64]) -> Self {
+        let mut sum = 0.0;
+        let mut count = 0;
+        for &term in terms {
+            sum += Number(term).get().unwrap_or(0.0);
+            count += u64::from(Number(term).get().is_some());
         }
+        Self::counted(Fold::Sum, terms, count, [f64::to_bits(sum), 0, 0, 0])
+    }
+
+    /// Those of some `terms`, of which `count` are numbers and have this `state`.
+    #[inline(always)]
+    fn counted(fold: Fold, terms: &[u64], count: u64, state: State) -> Self {
         let rows = (terms.len() / fold.term_words()) as u64;
         let numbers = if fold.term_words() == 1 { Numbers::Floats } else { Numbers::Integers };
         let nulls = if count < rows && numbers.has_overflow(terms) { OVERFLOWED } else { rows - count };
@@ -202,9 +215,10 @@ impl Totals {
         Self::new(fold, self.rows() + other.rows(), self.nulls.saturating_add(other.nulls), state)
     }
 
+    #[inline]
     pub(super) fn float_sum(self) -> f64 {
-        let [sum, lost, ..] = self.state.map(f64::from_bits);
-        if sum.is_finite() { sum + lost } else { sum }
+        let sum = f64::from_bits(self.state[0]);
+        if sum.is_finite() { sum + f64::from_bits(self.state[1]) } else { sum }
     }
 
     fn exact_sum(self) -> i256 {
@@ -246,6 +260,7 @@ pub enum Function {
 
 impl Function {
     /// What it wants of its argument.
+    #[inline]
     pub fn purpose(self) -> Purpose {
         match self {
             Self::CountRows | Self::Count => Purpose::Presence,
@@ -257,6 +272,7 @@ impl Function {
     }
 
     /// How many words of its [`Cell`] may be other than zero.
+    #[inline]
     pub fn words(self) -> usize {
         self.purpose().term_words()
     }
@@ -267,6 +283,7 @@ impl Function {
     }
 
     /// The type of its value, given that of its argument.
+    #[inline]
     pub fn gives(self, numbers: Numbers) -> Numbers {
         match (self, numbers) {
             (Self::CountRows | Self::Count, _) | (Self::Sum | Self::Total, Numbers::Booleans) => {

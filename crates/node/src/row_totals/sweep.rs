@@ -215,7 +215,11 @@ impl<'a> Sweep<'a> {
                 let mut words = Vec::with_capacity(width * ends.in_graph.len());
                 for totals in tallies.into_inner().iter() {
                     for function in &rows.functions {
-                        words.extend(function.of(totals, numbers).into_iter().take(function.words()));
+                        let [low, high] = function.of(totals, numbers);
+                        words.push(low);
+                        if function.words() == 2 {
+                            words.push(high);
+                        }
                     }
                 }
                 Arc::new(Measured {
