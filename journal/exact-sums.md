@@ -38,6 +38,20 @@ an argument for its closing parenthesis, and what lies around the aggregates may
 A stored part holds a decimal as 128 bits. Everything that reads a result sees it as text with a precision, as it already saw long decimals of a snapshot, so downloads, exports and joins
 needed no new kind of column. A job that uses one gets floats and digits again.
 
+## Cost
+
+One generic loop for every fold made jobs on floats slower by a tenth or more, and the mean of neighbours by four fifths. So sums of floats have plain loops of their own again.
+These are the nodes' processor milliseconds for 4e6 rows on two nodes: the median of five alternating runs, in builds with `opt-level = 1`, on a busy host. No release build was timed.
+
+| | before | after |
+|---|---|---|
+| `sum` of floats over rows | 268 | 270 |
+| `max` of floats over rows | 328 | 332 |
+| `degree` with a weight of floats | 588 | 611 |
+| `avg` and `sum` of neighbours' floats | 209 | 229 |
+| `summary` of floats | 157 | 168 |
+| `sum` of `DECIMAL(18,2)`, which was rounded before | 317 | 401 |
+
 ## Not done
 
 - A decimal of over 38 digits fails `sum`, `min` and `max`.
