@@ -7,6 +7,10 @@ no job advanced for 145 s. The stall grew with the number of nodes, and nothing 
 the next node to return is held back. The layout that was begun without it is finished, the passes compute for 15 s and save, and then it is up. The stall is thus 6 s, a restart and a layout,
 at any size.
 
+**Measured,** once each, with a debug build on four cores of a busy host: `python3 -m benchmarks.faulty_night --edges 8e6 --nodes 96 --threads 1 --memory 200MiB --pad-bytes 16 --groups 1 rolling`.
+From the first stop of a series to the next layout took 9, 9, 16 and 13 s on 96 nodes, and 8 s on 32. Those are from the leader's log. Neither night ran to its check of the answers, so
+the benchmark's own `stall` is not known. With no fault it was 20 s on those 96 nodes, for want of cores.
+
 | option | why not |
 |---|---|
 | Keep the node that is leaving until work has had a turn | A node stops within 5 s of `SIGTERM`, which is a promise, and a layout of the real size takes 9 to 14 s |
@@ -15,7 +19,7 @@ at any size.
 | Hold every node back | Each of 300 restarts would cost a layout and a turn |
 | Hold back after kills too | A leader whose own link flaps would then show sound nodes as down |
 
-**The cost.** While there is work, the restart takes about four times as long. A night that outlasts it loses the restarts' time, as before, and one layout more for each turn.
+**The cost.** While there is work, the restart takes four to six times as long. A night that outlasts it loses the restarts' time, as before, and one layout more for each turn.
 A supervisor that does not wait for the node gains nothing.
 
 ## Layouts outlive a leader
