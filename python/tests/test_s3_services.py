@@ -112,7 +112,7 @@ def test_a_server_that_spoils_copies_costs_no_table(
     spoil("upload_part_copy")
     if spoils_plain_copies:
         spoil("copy_object")
-        with pytest.raises(phantom.PhantomError, match="damaged a file of the new table"):
+        with pytest.raises(phantom.PhantomError, match="keeps damaging its copies"):
             later.export(f"s3://lake/{folder[:-2]}", replace=True)
     else:
         later["a"].save(f"s3://lake/{folder}", replace=True)

@@ -27,7 +27,7 @@ def load(cluster: phantom.Cluster, edges: Path, **options: Any) -> phantom.Graph
     return cluster.load(uuid.uuid4().hex, edges, **options)
 
 
-def ids(result: phantom.Result) -> list[object]:
+def ids(result: phantom.Job) -> list[object]:
     return sorted(result.to_arrow()["id"].to_pylist())
 
 
@@ -86,7 +86,7 @@ def test_long_amounts_in_text_are_not_ordered_by_their_letters(
 
 
 def test_doubled_backslashes_without_quotes_need_a_word(cluster: phantom.Cluster, tmp_path: Path) -> None:
-    others = "a,\\\\host\\share,\\\\N\n" * 50
+    others = "a,\\\\host\\share,\\\\N\n" * 50 + "a,a,22\n"
     write(tmp_path, {"a.csv": f"src,dst,port\n{others}"})
     assert ids(load(cluster, tmp_path, edge_columns="port").cc()) == ["\\\\host\\share", "a"]
     write(tmp_path, {"a.csv": "src,dst,port\n" + "a,b,\\\\N\n" * 50 + "CORP\\\\Nick,a,22\n"})
