@@ -33,6 +33,7 @@ def test_a_replaced_coordinator_does_not_honour_a_token_that_its_successor_has_r
     is_refused = old.attempt("jobs", token=ann, seconds=5).returncode != 0
     assert is_refused, "the old coordinator lists jobs for a revoked token"
     until("the old one to be unready", lambda: status_of(0, "/readyz") == 503)
+    assert status_of(0, "/v1/status", ann) == 503
     assert status_of(1, "/readyz") == 200
 
 

@@ -195,7 +195,7 @@ impl Coordinator {
         {
             leadership.ask(|_| Ok(())).await?;
         }
-        leadership.check_history()?;
+        leadership.check_is_not_outdated()?;
         // Anyone can cause this call, so it must not cost a write.
         Ok(leadership.peek(|view| read(&view.tables.tokens)))
     }

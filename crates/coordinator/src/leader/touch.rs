@@ -31,6 +31,12 @@ impl Leadership {
         }
     }
 
+    /// Fails once the catalogue is known to be out of date, so that a token which it lists may have been revoked.
+    pub fn check_is_not_outdated(&self) -> Result<()> {
+        self.check_history()?;
+        self.state.lock().cluster.history().check_not_replaced()
+    }
+
     /// Fails unless the catalogue is known to lack no token, so that one which it does not list is wrong.
     pub fn check_is_current(&self) -> Result<()> {
         let cluster = &self.state.lock().cluster;
