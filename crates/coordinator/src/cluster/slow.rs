@@ -7,17 +7,13 @@ use phantom_protocol::RunId;
 use tracing::warn;
 
 use super::{Cluster, REVIEW};
-use crate::ids::NodeId;
-use crate::membership::{Need, Stake};
+use crate::membership::Need;
 use crate::runs::{Attempt, Work};
-use crate::scheduler::{Measurements, Shape};
 
 /// A batch whose jobs times its snapshot's edges come to this many is worth measuring every machine for.
 const HEAVY_BATCH: u64 = 1_000_000_000;
 /// Work that a change of the ring has stopped runs again within this time.
 const RESTART: Duration = Duration::from_secs(10);
-/// Less work than this is quicker to wait out than to save.
-const WORTH_SAVING: Duration = Duration::from_secs(5);
 
 impl Cluster {
     /// An idle link or disk raises no suspicion, and it is cheapest to find a slow one before work depends on it.
@@ -88,61 +84,15 @@ impl Cluster {
         let is_idle = !has_work && self.runs.attempts().next().is_none() && self.members.ring_age() > RESTART;
         self.members.forget_forfeits(if is_idle { Duration::MAX } else { REVIEW });
         let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
-        let stakes = slow.map(|&node| (node, self.stake_in(node))).collect();
+        let stakes = slow.map(|&node| (node, self.stake_in(node, |_| true))).collect();
         self.members.weigh_shunning(&stakes);
-        self.save_ahead_of_shunning();
-    }
-
-    /// Has the passes of a node that has turned slow save, so that it can be shunned sooner. That is no use to work of which
-    /// less is unsaved than its layouts take.
-    fn save_ahead_of_shunning(&mut self) {
-        for node in self.members.take_new_laggards() {
-            let stake = self.stake_in(node);
-            let passes = self.view().computing_passes().filter(|(pass, attempt)| {
-                attempt.group.overlaps(&[node]) && pass.record.options.checkpoint_every.is_none()
-            });
-            let passes = Vec::from_iter(passes.map(|(pass, _)| pass.record.id));
-            if stake.unsaved > stake.rebuilding.max(WORTH_SAVING) {
-                passes.into_iter().for_each(|id| self.ask_for_checkpoint(id));
-            }
-        }
-    }
-
-    fn stake_in(&self, node: NodeId) -> Stake {
-        let now = self.cx.now();
-        let mut stake = Stake::default();
-        let mut passes = Vec::new();
-        for attempt in self.runs.attempts() {
-            let age = now - attempt.started_at;
-            let is_member = attempt.group.overlaps(&[node]);
-            match attempt.work {
-                Work::Load(_) if is_member || attempt.replicas.iter().flatten().any(|&it| it == node) => {
-                    stake.unsaved = stake.unsaved.max(age);
-                }
-                Work::Layout(_) if is_member => stake.unsaved = stake.unsaved.max(age),
-                Work::Pass(id) if is_member => {
-                    let Some(pass) = self.passes.get(id) else { continue };
-                    passes.push(age.min(now - pass.saved_at));
-                    let shape = Shape::of(self.view(), pass.record.snapshot, attempt.group.nodes());
-                    let seconds = Measurements::default().seconds_to_form(shape);
-                    let last_time =
-                        attempt.layout().map_or(Duration::ZERO, |id| self.runs.layout(id).building);
-                    let building = Duration::from_secs_f64(seconds).max(last_time);
-                    stake.rebuilding = stake.rebuilding.max(2 * building);
-                }
-                // It would be rerouted, and begin again to store what it has computed.
-                Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {
-                    let Some(since) = attempt.pass().and_then(|(_, pass)| pass.storing.since()) else {
-                        continue;
-                    };
-                    stake.unsaved = stake.unsaved.max(now - since);
-                }
-                _ => continue,
-            }
-            stake.runs.insert(attempt.run);
-        }
-        // Passes share the node's time, so each has had only its part of it.
-        stake.unsaved = stake.unsaved.max(passes.iter().sum::<Duration>() / passes.len().max(1) as u32);
-        stake
+        let to_save = stakes.iter().filter(|(node, stake)| self.members.take_call_to_save(**node, stake));
+        let laggards = Vec::from_iter(to_save.map(|(&node, _)| node));
+        let passes = self.view().computing_passes().filter(|(pass, attempt)| {
+            attempt.group.overlaps(&laggards) && pass.record.options.checkpoint_every.is_none()
+        });
+        Vec::from_iter(passes.map(|(pass, _)| pass.record.id))
+            .into_iter()
+            .for_each(|id| self.ask_for_checkpoint(id));
     }
 }
