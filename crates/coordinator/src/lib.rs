@@ -41,6 +41,7 @@ mod permits;
 mod placement;
 mod queries;
 mod replication;
+mod resumption;
 mod retention;
 mod rights;
 mod rows;
@@ -231,6 +232,7 @@ pub fn start(
                 biased;
                 ended = term => ended?,
                 never = leadership.keep_in_touch(&network) => match never {},
+                never = leading.resume_loads(&leadership) => match never {},
             }
             *leading.leadership.lock() = None;
         }

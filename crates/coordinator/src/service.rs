@@ -136,7 +136,7 @@ impl Coordinator {
     }
 
     /// Starts a load or follows it, and waits at most `patience` for its end.
-    async fn follow_load(&self, request: &source::Request, patience: Duration) -> Result<Load> {
+    pub(crate) async fn follow_load(&self, request: &source::Request, patience: Duration) -> Result<Load> {
         let leadership = self.leadership()?;
         if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);

@@ -16,6 +16,7 @@
 //! cargo run --release -p phantom-simulation -- --replay 42
 //! ```
 
+mod abandoned;
 mod age;
 mod away;
 mod client;
@@ -50,6 +51,7 @@ mod windows;
 mod workload;
 mod world;
 
+pub use abandoned::load_loses_its_leader_and_its_client;
 pub use age::FIRST_AGED_SEED;
 pub use away::away_storm;
 pub use copies::operator_storm;

@@ -270,7 +270,7 @@ impl Cluster {
         }
     }
 
-    /// The plan of a load is not in the catalogue, so it outlives its leader only if its client is still asking.
+    /// The plan of a load is not in the catalogue, so it outlives its leader only if it is asked for again.
     pub(super) fn fail_jobs_of_forgotten_loads(&mut self) {
         let may_write = self.check(Access::Write).is_ok();
         if let Some(since) = self.awaits_loads_since.as_mut().filter(|_| !may_write) {

@@ -2,8 +2,10 @@
 //!
 //! An accepted load has a [`LoadRecord`] until it ends. To the next leader it is [interrupted]: it is listed and can be cancelled,
 //! and it goes on when any of its clients asks again. The jobs that await it then go with it, whatever rows its files hold by then.
+//! If no client asks for one of the operator's, the leader [does so itself](crate::resumption).
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use phantom_api::Error;
 use phantom_ingest::Source;
@@ -18,8 +20,31 @@ use crate::work::Load;
 
 /// A record has the versions of only as many tables as have paths of so many bytes in all.
 const MOST_PATH_BYTES: usize = 64 << 10;
+/// It has the request only if that is no longer than this.
+const MOST_BODY_BYTES: usize = 256 << 10;
+/// How long a new leader leaves it to a load's client to ask again.
+const LEFT_TO_CLIENT: Duration = Duration::from_secs(60);
+
+/// A user's request is not kept, since each server checks its paths against its own roots.
+pub(super) fn body_of(request: &Request) -> Option<serde_json::Value> {
+    let body = request.load.user.is_none().then(|| serde_json::json!(request.load));
+    body.filter(|body| body.to_string().len() <= MOST_BODY_BYTES)
+}
 
 impl Cluster {
+    /// The requests of the interrupted loads whose clients seem to be gone, as far as those are known.
+    pub fn abandoned_loads(&self) -> Vec<Request> {
+        if self.awaits_loads_since.is_none_or(|since| self.cx.now() < since + LEFT_TO_CLIENT) {
+            return Vec::new();
+        }
+        let request = |record: &LoadRecord| {
+            let load = serde_json::from_value(record.body.clone()?).ok()?;
+            let first = record.requests.first()?;
+            Some(Request { load, fingerprint: first.request.clone(), ticket: first.ticket.clone() })
+        };
+        interrupted::loads(self.view()).filter_map(request).collect()
+    }
+
     /// Writes down the loads and the followers that are not yet, unless a write could do harm now.
     pub(super) fn record_loads(&mut self) {
         let is_recorded = |load: &Load| {
@@ -45,6 +70,7 @@ impl Cluster {
             name: load.name.clone(),
             user: load.user.clone(),
             requests: load.requests(),
+            body: load.body.clone(),
             input: load.input.clone(),
             columns: columns_of(load),
             versions: versions.collect(),

@@ -20,6 +20,7 @@ impl Cluster {
         if snapshots::load_status(self.view(), request)?.is_some() {
             return Ok(());
         }
+        let body = super::load_records::body_of(request);
         let for_owner = snapshots::reload_for_owner(self.view(), request, &planned, mirroring);
         let request = for_owner.as_ref().unwrap_or(request);
         let user = request.load.user.as_deref();
@@ -51,7 +52,7 @@ impl Cluster {
         let awaited = (!self.early_jobs(&load).is_empty()).then(Awaited::default);
         // What the last leader knew of those jobs is gone.
         let sweeps = if awaited.is_some() { f64::INFINITY } else { 0.0 };
-        self.loads.insert(Load { awaited, sweeps, ..load });
+        self.loads.insert(Load { awaited, sweeps, body, ..load });
         self.record_loads();
         self.cx.wake_scheduler();
         Ok(())

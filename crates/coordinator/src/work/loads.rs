@@ -46,6 +46,8 @@ pub struct Load {
     pub request: Fingerprint,
     /// For the receipt that its end leaves, so that the command which asked for it cannot start it again.
     pub ticket: Option<Ticket>,
+    /// See [`LoadRecord::body`].
+    pub body: Option<serde_json::Value>,
     /// Whether it is the operator who makes this user's lost snapshot again.
     pub is_for_owner: bool,
     pub followers: Vec<Follower>,
@@ -140,6 +142,7 @@ impl Load {
             user: request.load.user.clone(),
             request: request.fingerprint.clone(),
             ticket: request.ticket.clone(),
+            body: None,
             is_for_owner: false,
             followers: Vec::new(),
             asked: planned.asked,

@@ -1,5 +1,6 @@
 //! The simulation's tests, in one binary so that they are linked once.
 
+mod abandoned;
 mod aged;
 mod away;
 mod copies;

@@ -57,13 +57,31 @@ fn a_load_ends_if_its_client_is_refused_or_stays_away() {
     }
 }
 
-/// An open bug: see `journal/bugs/batch-fails-when-load-client-is-gone.md`.
 #[test]
-#[should_panic = "its batch has failed"]
 fn a_load_outlasts_both_its_leader_and_its_client() {
-    let mut rig = Rig::awaiting(&load_request("own", "h", 1000, None));
+    let (_file, of_files) = some_file();
+    for request in [load_request("own", "h", 1000, None), of_files] {
+        let mut rig = Rig::awaiting(&request);
+        rig.hand_over();
+        assert_eq!(rig.job(1).state, JobState::Queued);
+        for _ in 0..310 {
+            // As `resume_loads` does.
+            for request in rig.cluster.abandoned_loads() {
+                rig.ask_for_load(&request).unwrap();
+            }
+            rig.wait(1);
+        }
+        assert_eq!(rig.job(1).state, JobState::Running);
+        assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Done { .. }))));
+    }
+}
+
+#[test]
+fn no_leader_asks_for_a_users_load_whose_paths_it_has_not_checked() {
+    let mut rig = Rig::new(3, None);
+    rig.loads_hang = true;
+    rig.begin(&load_request("own", "h", 1000, Some("ann"))).unwrap();
     rig.hand_over();
-    assert_eq!(rig.job(1).state, JobState::Queued);
-    rig.wait(310);
-    assert_ne!(rig.job(1).state, JobState::Failed, "its batch has failed");
+    rig.wait(100);
+    assert_eq!((listed(&rig), rig.cluster.abandoned_loads().len()), (1, 0));
 }

@@ -43,7 +43,7 @@ pub struct ReceiptRecord {
     pub is_only_in_memory: bool,
 }
 
-/// A load that has been accepted, and has not ended. Its request and its plan may be huge, so its client brings those again.
+/// A load that has been accepted, and has not ended. Its plan may be huge, so the next leader makes that again.
 #[derive(Serialize, Deserialize)]
 pub struct LoadRecord {
     pub id: RunId,
@@ -51,6 +51,9 @@ pub struct LoadRecord {
     pub user: Option<String>,
     /// The one that began it, and those that follow it.
     pub requests: Vec<Follower>,
+    /// The first of those as a [`phantom_api::LoadRequest`], if the next leader may ask for it in its client's place.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub body: Option<serde_json::Value>,
     /// That of the batches which await it.
     pub input: Fingerprint,
     /// Of all that their jobs were checked against.
