@@ -21,6 +21,7 @@ use crate::tables::bytes_of_write;
 impl Cluster {
     /// Commits what every member of an attempt at a load, a pass or a sum has stored, as soon as that is durable.
     pub(super) fn commit_when_durable(&mut self, run: RunId) {
+        debug_assert!(!self.members.has_news(), "a commit would rest on standings that are out of date");
         let attempt = self.runs.get(run).expect("it is running");
         if attempt.awaits_commit() && self.must_try_resting_rack(&attempt.work.clone()) {
             self.held_commits.insert(run);

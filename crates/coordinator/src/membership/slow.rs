@@ -15,14 +15,11 @@ use phantom_transport::Address;
 use tracing::{info, warn};
 
 use super::Membership;
-use super::health::Peer;
+use super::health::{ONE_IN, Peer};
+use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 
-/// At most one node in this many is shunned.
-const ONE_IN: usize = 3;
-/// So much of the price is paid without waiting.
-const LITTLE_WORK: Duration = Duration::from_secs(20);
 /// Of so many seconds that pass, one that was thrown away is forgotten, so that a cluster which is never idle still shuns.
 const SECONDS_TO_FORGET_ONE: u32 = 10;
 
@@ -33,7 +30,7 @@ pub struct Stake {
     pub runs: BTreeSet<RunId>,
     /// For how long they have worked without saving.
     pub unsaved: Duration,
-    /// How long it takes to build their layouts again.
+    /// How long it takes to build their layouts without the node, and again when it returns.
     pub rebuilding: Duration,
 }
 
@@ -59,11 +56,11 @@ impl Membership {
         self.health.request_check_up();
     }
 
-    /// Orders the measurements that are due, and says whether a node has become slow or well.
-    pub fn review_health(&mut self, cx: &mut Context) -> bool {
+    /// Orders the measurements that are due.
+    pub fn review_health(&mut self, cx: &mut Context) {
         // While many nodes are late, a measurement would show the general strain and add to it.
         if self.detector.is_strained() {
-            return false;
+            return;
         }
         let peers = self.roster.iter().filter(|(id, _)| !self.bypassed.contains(id));
         let peers = peers
@@ -91,18 +88,16 @@ impl Membership {
         if has_changed {
             let slow = self.slow_addresses();
             self.roster.sessions().for_each(|session| cx.send(session, Order::Avoid(slow.clone())));
+            self.has_news = true;
         }
-        has_changed
     }
 
     /// Decides which slow nodes are worth shunning. There are `stakes` for those in the ring.
     pub fn weigh_shunning(&mut self, stakes: &BTreeMap<NodeId, Stake>) {
         let mut doomed = BTreeSet::<RunId>::new();
         for (&node, stake) in stakes {
-            let lost = self.health.toll(node).map_or(Duration::ZERO, |toll| toll.lost);
-            // What was spent in waiting need not be spent again.
-            let price = stake.unsaved.saturating_sub(lost) + stake.rebuilding + self.patience_with_slow_nodes;
-            if lost + LITTLE_WORK >= price {
+            let toll = self.health.toll(node).filter(|toll| toll.holds_back);
+            if toll.is_some_and(|toll| toll.lost >= self.price(stake, toll.lost)) {
                 doomed.extend(&stake.runs);
             }
         }
@@ -110,15 +105,29 @@ impl Membership {
         for (node, toll) in self.health.tolls_mut() {
             // It costs nothing more to shun a node whose work is stopped anyway.
             let stake = stakes.get(&node).unwrap_or(&nothing);
-            toll.forfeit = stake.runs.is_subset(&doomed).then(|| stake.unsaved + stake.rebuilding);
+            let is_worth_it = toll.holds_back && stake.runs.is_subset(&doomed);
+            toll.forfeit = is_worth_it.then(|| stake.unsaved + stake.rebuilding);
             if stake.runs.is_empty() {
                 toll.lost = Duration::ZERO;
             }
         }
     }
 
+    /// What it costs to give up a node for which the work has already `waited`. That time need not be spent again.
+    fn price(&self, stake: &Stake, waited: Duration) -> Duration {
+        stake.unsaved.saturating_sub(waited) + stake.rebuilding + self.patience_with_slow_nodes
+    }
+
+    /// The slow nodes that have begun to hold work back since this was last asked.
+    pub fn take_new_laggards(&mut self) -> Vec<NodeId> {
+        let laggards = self.health.tolls_mut().filter(|(_, toll)| toll.holds_back && !toll.lost.is_zero());
+        laggards
+            .filter_map(|(node, toll)| (!std::mem::replace(&mut toll.is_announced, true)).then_some(node))
+            .collect()
+    }
+
     /// Adds to the time that shunning has thrown away.
-    pub fn note_forfeit(&mut self, forfeit: Duration) {
+    fn note_forfeit(&mut self, forfeit: Duration) {
         self.patience_with_slow_nodes += forfeit;
     }
 
@@ -137,6 +146,7 @@ impl Membership {
     /// Keeps slow nodes in the ring for the sake of their memory, or stops doing so.
     pub fn set_needs_slow_nodes(&mut self, needs_them: bool) {
         self.needs_slow_nodes = needs_them;
+        self.has_news = true;
     }
 
     /// Whether the ring could be made larger at once, with slow nodes.
@@ -164,13 +174,12 @@ impl Membership {
         }
         let mut slow: Vec<_> =
             sound.iter().filter_map(|&id| Some((id, self.roster.get(id)?.slow()?))).collect();
+        let is_shunned = |id| self.standing(id) == Standing::Shunned;
         slow.retain(|&(id, _)| {
-            self.roster.is_shunned(id) || self.health.toll(id).is_some_and(|toll| toll.forfeit.is_some())
+            is_shunned(id) || self.health.toll(id).is_some_and(|toll| toll.forfeit.is_some())
         });
         // Those that are shunned already come first, so that two slow nodes do not take turns.
-        slow.sort_by_key(|&(id, finding)| {
-            (!self.roster.is_shunned(id), (finding.speed / finding.typical * 1e6) as u64)
-        });
+        slow.sort_by_key(|&(id, finding)| (!is_shunned(id), (finding.speed / finding.typical * 1e6) as u64));
         for (candidate, _) in slow {
             let rest = sound.iter().filter(|&id| *id != candidate && !shunned.contains(id));
             let can_store = self.roster.count_machines(rest.clone()) >= self.copies
@@ -182,25 +191,17 @@ impl Membership {
         shunned
     }
 
-    /// Says whether these differ from the nodes that were shunned before.
-    pub(super) fn mark_shunned(&mut self, shunned: &BTreeSet<NodeId>) -> bool {
-        let mut has_changed = false;
+    /// Counts what it throws away to shun these nodes, which were not shunned before.
+    pub(super) fn note_shunned(&mut self, nodes: impl Iterator<Item = NodeId>) {
         let mut forfeit = Duration::ZERO;
-        for (id, node) in self.roster.iter_mut() {
-            let is_shunned = shunned.contains(&id);
-            let Some(session) = node.session.as_mut().filter(|it| it.is_shunned != is_shunned) else {
-                continue;
-            };
-            has_changed = true;
-            session.is_shunned = is_shunned;
+        for id in nodes {
+            let node = self.roster.get(id).expect("it has been judged");
+            let Some((session, toll)) = node.session.as_ref().zip(self.health.toll(id)) else { continue };
             let slow_for = self.now - session.slow_since;
-            if let Some(toll) = self.health.toll(id).filter(|_| is_shunned) {
-                let undone = toll.forfeit.unwrap_or_default();
-                warn!(node = node.name(), ?slow_for, lost = ?toll.lost, ?undone, "a slow node is shunned");
-                forfeit = forfeit.max(undone);
-            }
+            let undone = toll.forfeit.unwrap_or_default();
+            warn!(node = node.name(), ?slow_for, lost = ?toll.lost, ?undone, "a slow node is shunned");
+            forfeit = forfeit.max(undone);
         }
         self.note_forfeit(forfeit);
-        has_changed
     }
 }

@@ -64,7 +64,7 @@ fn rack_at_rest(passes: usize) -> Rig {
     rig.quarantine_last(FULL);
     rig.submit_to("g", (0..passes).map(|number| lone(number, "a")).collect(), 1);
     for _ in 0..5 {
-        while !rig.cluster.members.only_stores(NodeId(LAST)) {
+        while rig.cluster.members.standing(NodeId(LAST)) != crate::membership::Standing::StoresOnly {
             rig.wait(1);
         }
         rig.wait(1);
