@@ -23,8 +23,9 @@ pub enum Hello {
     Node(NodeHello),
     /// From a standby coordinator. It sends nothing else but [`Report::Callers`], as its heartbeats.
     Standby(Process),
-    /// From a coordinator that has taken over this cluster's embedded catalogue, to the one that led it last. It says no more.
-    Successor(ClusterId),
+    /// From a coordinator that has taken over this cluster's embedded catalogue, to the one that led it last. It says only
+    /// whether the voters have vouched for it.
+    Successor(ClusterId, bool),
 }
 
 /// Who a node is, and what it has.
@@ -130,6 +131,8 @@ pub enum Report {
     },
     /// Asks whether the [permit](phantom_api::Service::permit) of a download link still holds.
     Permit(String),
+    /// Asks whether its work should go on waiting for a node that has been silent to it for so long.
+    Silent(Address, Duration),
     /// News of a run.
     Run(RunId, Event),
     /// Ends a [repair task](crate::RepairTask): all that is on the disk now, and what went wrong, if anything did.

@@ -16,8 +16,8 @@ impl Cluster {
             Hello::Standby(process) => {
                 return self.coordinators.connect(session, process, &mut self.cx);
             }
-            Hello::Successor(cluster) => {
-                self.note_successor(cluster);
+            Hello::Successor(cluster, is_sound) => {
+                self.note_successor(cluster, is_sound);
                 return self.cx.hang_up(session);
             }
             Hello::Node(hello) => hello,
@@ -84,11 +84,12 @@ impl Cluster {
             Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
             Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
+            Report::Silent(peer, silence) => self.on_silent_peer(node, &peer, silence),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
-                    self.runs.note_sound_link(node, peer);
+                    self.members.note_reached(node, peer);
                 }
-                if self.members.note_probe(node, &peer, reached) {
+                if self.members.note_probe(node, &peer, reached, &mut self.cx) {
                     self.reconcile_standings();
                     self.members.probe_from_spot_nodes(&mut self.cx);
                 }
@@ -125,6 +126,7 @@ impl Cluster {
             self.fail_node(earlier);
         }
         let node = self.members.join(session, hello, &self.tables.root, &mut self.cx);
+        self.consider_holding_back(node);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();

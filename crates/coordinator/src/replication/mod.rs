@@ -7,6 +7,7 @@
 
 mod arrangement;
 mod departure;
+mod entry;
 mod inventory;
 mod repair;
 mod shared;
@@ -21,7 +22,8 @@ use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
 pub use self::departure::Evidence;
-use self::inventory::{CommitCount, Entry, Inventory};
+use self::entry::{CommitCount, Entry};
+use self::inventory::Inventory;
 use self::repair::{PlannedTask, RepairPlan};
 use self::shared::{NO_SNAPSHOT, Shared};
 pub use self::survey::Survey;
@@ -417,7 +419,7 @@ impl Replication {
             .workers
             .iter()
             .filter(|(_, worker)| worker.busy_since.is_none() && now >= worker.backoff_until);
-        let answers = |node: &NodeId| !roster.is_hung(*node) && !members.bypassed().contains(node);
+        let answers = |node: &NodeId| !roster.is_mute(*node) && !members.bypassed().contains(node);
         let mut plan = RepairPlan::new(idle.map(|(&node, _)| node).filter(answers), awaited.clone());
         let has_enough_machines = members.too_few_machines().is_none();
         // Nothing else is moved for a silent machine, which may yet speak.

@@ -10,10 +10,11 @@ use phantom_protocol::memory::mebibytes;
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::measurements::{Measurements, Shape};
+use super::refits::ring_for;
 use crate::ids::{LayoutId, NodeId};
 use crate::placement::Ring;
 use crate::queries::presence::Presence;
-use crate::runs::misfits::{Misfit, Refit, ring_for};
+use crate::runs::misfits::{Misfit, Refit};
 use crate::runs::{Layout, memory};
 use crate::view::View;
 use crate::{placement, sizing};
@@ -167,6 +168,9 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict 
     let spans_ring = nodes == ring.nodes();
     if !view.replication.is_reachable(snapshot.body(), roster) {
         return wait("a shard is only on nodes that the others cannot reach");
+    }
+    if !view.members.are_in_ring(nodes) {
+        return wait("a member of its group is silent");
     }
     let stored = &view.tables.snapshots[snapshot];
     let memory = sizing::layout(&stored.graph, nodes.len()).build_peak;

@@ -46,6 +46,7 @@ mod moves;
 mod narrowing;
 mod nights;
 mod outages;
+mod patience;
 mod pieces;
 mod precautions;
 mod pretended;
@@ -57,6 +58,7 @@ mod real_nights;
 mod reloads;
 mod repair;
 mod repeated_loads;
+mod restarts;
 mod restores;
 mod runs;
 mod set_aside;
@@ -73,6 +75,7 @@ mod upgrades;
 mod uses;
 mod voters;
 mod waits;
+mod wide_cuts;
 mod widths;
 mod working;
 mod yielding;
@@ -125,6 +128,7 @@ fn config() -> Config {
     Config {
         process,
         address: "leader:0".into(),
+        lock: Some("lock".into()),
         algorithms: phantom_algorithms::Registry::standard()
             .with_shared::<tally::Tally<8, 64>>("tally")
             .with_shared::<tally::Tally<64, 8>>("turns"),
