@@ -4,6 +4,7 @@ import io
 import os
 import subprocess
 import threading
+from typing import Any
 
 import pyarrow.parquet as pq
 import pytest
@@ -154,3 +155,32 @@ def test_a_file_that_the_server_spoils_in_a_copy_is_written_again(s3, graph, mon
     marker, *parts = (it["Key"] for it in s3.list_objects_v2(Bucket="graphs", Prefix=command)["Contents"])
     files = [io.BytesIO(s3.get_object(Bucket="graphs", Key=key)["Body"].read()) for key in parts]
     assert spoilt and marker.endswith("_SUCCESS") and sum(len(pq.read_table(file)) for file in files) == 3
+
+
+def test_a_late_removal_in_a_versioned_bucket_spares_a_later_marker(
+    s3: Any, graph: phantom.Graph, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    bucket = "late"
+    s3.create_bucket(Bucket=bucket)
+    s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
+    folder = f"s3://{bucket}/night"
+    graph.cc().export(folder)
+    is_held, may_end, has_ended = threading.Event(), threading.Event(), threading.Event()
+    serve = S3Response.delete_object
+
+    def remove(request: Any) -> Any:
+        if request.parse_key_name() != "night/cc/_SUCCESS" or is_held.is_set():
+            return serve(request)
+        is_held.set()
+        may_end.wait(120)
+        answer = serve(request)
+        has_ended.set()
+        return answer
+
+    monkeypatch.setattr(S3Response, "delete_object", remove)
+    job = graph.pagerank()
+    save_until(job, f"{folder}/cc", is_held)
+    job.save(f"{folder}/cc")
+    may_end.set()
+    assert has_ended.wait(120)
+    assert s3.head_object(Bucket=bucket, Key="night/cc/_SUCCESS")["ContentLength"] == 0

@@ -7,6 +7,7 @@ from typing import Any
 
 import boto3
 import pytest
+from moto.s3.models import S3Backend
 from moto.s3.responses import S3Response
 from moto.server import ThreadedMotoServer
 
@@ -165,3 +166,48 @@ def test_no_table_is_put_inside_another_in_a_bucket_that_lists_only_whole_folder
     with pytest.raises(phantom.InvalidInput, match="this folder is a table"):
         job.export("s3://lake/directory/a/inner")
     assert names(s3, "directory") == before
+
+
+def versioned_bucket(s3: Any, name: str) -> None:
+    s3.create_bucket(Bucket=name)
+    s3.put_bucket_versioning(Bucket=name, VersioningConfiguration={"Status": "Enabled"})
+
+
+def test_a_versioned_bucket_keeps_only_tables_and_sees_one_marker_made_for_each(
+    s3: Any, cluster: phantom.Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    versioned_bucket(s3, "versioned")
+    put, made = S3Backend.put_object, []
+
+    def put_and_note(backend: Any, bucket_name: str, key_name: str, *arguments: Any, **options: Any) -> Any:
+        made.append(key_name)
+        return put(backend, bucket_name, key_name, *arguments, **options)
+
+    monkeypatch.setattr(S3Backend, "put_object", put_and_note)
+    published = set()
+    for _ in range(3):
+        cluster.graph("g").cc().export("s3://versioned/night")
+        published |= {it["Key"] for it in s3.list_objects_v2(Bucket="versioned")["Contents"]}
+    kept = [it["Key"] for it in s3.list_object_versions(Bucket="versioned")["Versions"]]
+    assert sorted(kept) == sorted(published)
+    assert made.count("night/cc/_SUCCESS") == 3
+
+
+def test_a_table_is_replaced_in_a_versioned_bucket_without_the_right_to_remove_versions(
+    s3: Any, cluster: phantom.Cluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    versioned_bucket(s3, "guarded")
+    serve, refused = S3Response.delete_object, []
+
+    def spare_versions(response: Any) -> Any:
+        if "versionId" not in response.querystring:
+            return serve(response)
+        refused.append(response.parse_key_name())
+        return 403, {}, "<Error><Code>AccessDenied</Code></Error>"
+
+    monkeypatch.setattr(S3Response, "delete_object", spare_versions)
+    cluster.graph("g").cc().export("s3://guarded/night")
+    cluster.graph("g").pagerank().save("s3://guarded/night/cc")
+    left = [it["Key"] for it in s3.list_objects_v2(Bucket="guarded")["Contents"]]
+    assert left == ["night/cc/_SUCCESS", "night/cc/result.parquet"]
+    assert "night/cc/_SUCCESS" in refused

@@ -238,7 +238,7 @@ impl Folder {
         let Ok(place) = self.open() else { return Ok(()) };
         let mut staged = place.entries().map_err(|error| cannot_write(&self.path, error))?;
         staged.retain(|entry| entry.name.starts_with(&format!("{STAGED_PREFIX}{}-", self.version)));
-        let _ = place.for_each(&staged, |entry| place.remove(&entry.name));
+        let _ = place.for_each(&staged, |entry| place.erase(&entry.name));
         self.with_notes(|notes, table| notes.end(table, false))
     }
 

@@ -105,6 +105,11 @@ pub trait Store: Sync {
     /// Removes a file, unless it has gone already.
     fn remove(&self, path: &str) -> io::Result<()>;
 
+    /// As [`remove`](Self::remove), for a file that nobody could want back. A store that keeps removed files is asked not to.
+    fn erase(&self, path: &str) -> io::Result<()> {
+        self.remove(path)
+    }
+
     /// How a file gets another name here.
     fn moves(&self) -> Moves;
 

@@ -129,6 +129,11 @@ impl Place {
         self.store().remove(&self.reach(name))
     }
 
+    /// As [`Store::erase`].
+    pub fn erase(&self, name: &str) -> io::Result<()> {
+        self.store().erase(&self.reach(name))
+    }
+
     /// Makes the folder's names durable.
     pub fn sync(&self) -> io::Result<()> {
         self.store().sync_folder(&self.reach(""))

@@ -33,7 +33,7 @@ pub fn write(
         turn.about_to(call, name);
         upload.complete(part)?;
         // This only saves the end of the turn some requests.
-        let _ = turn.own.remove(&record);
+        let _ = turn.own.erase(&record);
         Ok(())
     };
     let by_upload = |upload: Upload| complete(upload.clone()).inspect_err(|_: &io::Error| upload.abandon());

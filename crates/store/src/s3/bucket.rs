@@ -3,19 +3,22 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use async_trait::async_trait;
 use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
-use object_store::client::{HttpClient, HttpConnector, ReqwestConnector};
+use object_store::client::{HttpClient, HttpConnector, HttpRequestBody, ReqwestConnector};
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::multipart::{MultipartStore, PartId};
 use object_store::path::Path;
+use object_store::signer::{Method, SignedUrlOptions, Signer};
 use object_store::{
     ClientConfigKey, ClientOptions, HeaderMap, MultipartId, ObjectMeta, ObjectStore, ObjectStoreExt,
 };
 use parking_lot::Mutex;
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
+use tokio::time::timeout;
 
 use super::errors::{explain, explain_setup};
 use super::settings;
@@ -25,6 +28,8 @@ use crate::error::refusal;
 
 /// S3 answers a copy only when it is whole. This is time for the largest at 6 MB/s. A dead connection is found sooner, by TCP.
 const LONGEST_COPY: Duration = Duration::from_secs(900);
+
+const LONGEST_REMOVAL: Duration = Duration::from_secs(30);
 
 /// What is escaped in the key of a copy's source.
 const ESCAPED: &AsciiSet = &NON_ALPHANUMERIC.remove(b'/').remove(b'-').remove(b'.').remove(b'_').remove(b'~');
@@ -44,6 +49,12 @@ pub trait Bucket: Send + Sync {
 
     /// Removes an object, and fails if it no longer has this `tag`. A server that knows no such condition removes it anyway.
     async fn delete_tagged(&self, key: &Path, tag: &str) -> io::Result<object_store::Result<()>>;
+
+    /// Whether [`head`](Self::head) has shown that the bucket keeps what is removed or replaced, as older versions.
+    fn keeps_versions(&self) -> bool;
+
+    /// Removes one version of an object for good. Returns whether the server has said that it did.
+    async fn delete_version(&self, key: &Path, version: &str) -> bool;
 
     fn uploads(&self) -> Arc<dyn MultipartStore>;
 
@@ -69,7 +80,12 @@ pub fn connect(name: &str) -> io::Result<Arc<dyn Bucket>> {
             return Ok(bucket.clone());
         }
         let client = settings::builder(name, ClientOptions::new())?.build().map_err(explain_setup)?;
-        let bucket = Remote { name: name.to_owned(), client: client.into(), copier: Mutex::default() };
+        let bucket = Remote {
+            name: name.to_owned(),
+            client: client.into(),
+            copier: Mutex::default(),
+            keeps_versions: false.into(),
+        };
         Ok(buckets.entry(name.to_owned()).or_insert(Arc::new(bucket)).clone())
     })
 }
@@ -78,6 +94,7 @@ struct Remote {
     name: String,
     client: Arc<AmazonS3>,
     copier: Mutex<Option<(Arc<AmazonS3>, PartCopier)>>,
+    keeps_versions: AtomicBool,
 }
 
 /// Connects as the library does, and keeps the connection, so that other clients can share it.
@@ -144,7 +161,11 @@ impl Bucket for Remote {
     }
 
     async fn head(&self, key: &Path) -> object_store::Result<ObjectMeta> {
-        self.client.head(key).await
+        let mut object = self.client.head(key).await?;
+        // This is what S3 calls the version of an object that was written while the bucket kept none.
+        object.version.take_if(|version| version == "null");
+        self.keeps_versions.fetch_or(object.version.is_some(), Relaxed);
+        Ok(object)
     }
 
     async fn delete_tagged(&self, key: &Path, tag: &str) -> io::Result<object_store::Result<()>> {
@@ -153,6 +174,22 @@ impl Bucket for Remote {
         headers.insert("if-match", tag.parse().map_err(refusal)?);
         let builder = self.sibling(ClientOptions::new().with_default_headers(headers))?;
         Ok(builder.build().map_err(explain_setup)?.delete(key).await)
+    }
+
+    fn keeps_versions(&self) -> bool {
+        self.keeps_versions.load(Relaxed)
+    }
+
+    async fn delete_version(&self, key: &Path, version: &str) -> bool {
+        // The library has no such call, but it signs one.
+        let send = async {
+            let query = SignedUrlOptions::new().with_query([("versionId", version)]);
+            let url = self.client.signed_url_opts(Method::DELETE, key, LONGEST_COPY, &query).await.ok()?;
+            let request = http::Request::delete(url.as_str()).body(HttpRequestBody::empty()).ok()?;
+            let (_, PartCopier(connection)) = self.copier().ok()?;
+            timeout(LONGEST_REMOVAL, connection.execute(request)).await.ok()?.ok()
+        };
+        send.await.is_some_and(|answer| answer.status().is_success())
     }
 
     fn uploads(&self) -> Arc<dyn MultipartStore> {

@@ -49,6 +49,14 @@ impl Bucket for Memory {
         Ok(self.0.delete(key).await)
     }
 
+    fn keeps_versions(&self) -> bool {
+        false
+    }
+
+    async fn delete_version(&self, _: &Path, _: &str) -> bool {
+        false
+    }
+
     fn uploads(&self) -> Arc<dyn MultipartStore> {
         self.0.clone()
     }

@@ -165,6 +165,11 @@ impl Store for S3 {
         Object::at(url)?.delete()
     }
 
+    fn erase(&self, url: &str) -> io::Result<()> {
+        let object = Object::at(url)?;
+        if object.delete_versions(|| Ok(()))? { Ok(()) } else { object.delete() }
+    }
+
     fn moves(&self) -> Moves {
         Moves::ByCopy
     }

@@ -56,6 +56,25 @@ impl Object {
         }
     }
 
+    /// In a bucket that keeps versions, removes the object's newest for good, and then each that this uncovers. `before_each` may stop it.
+    /// Such a request cannot hit a later object, however late it is served.
+    ///
+    /// Returns whether the object has gone. It has not in other buckets, if these credentials may remove no versions, or under a lock.
+    pub fn delete_versions(&self, before_each: impl Fn() -> io::Result<()>) -> io::Result<bool> {
+        let mut removed = None;
+        while self.bucket.keeps_versions() {
+            let Some(object) = self.clone().head()? else { return Ok(true) };
+            let Some(version) = object.version.filter(|it| Some(it) != removed.as_ref()) else { break };
+            before_each()?;
+            removed = Some(version.clone());
+            let Self { bucket, key } = self.clone();
+            if !wait(async move { bucket.delete_version(&key, &version).await }) {
+                break;
+            }
+        }
+        Ok(false)
+    }
+
     /// Makes the object, with one request.
     pub fn create(self, bytes: Bytes) -> io::Result<()> {
         wait(
