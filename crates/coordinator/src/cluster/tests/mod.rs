@@ -57,6 +57,7 @@ mod real_nights;
 mod reloads;
 mod repair;
 mod repeated_loads;
+mod restarts;
 mod restores;
 mod runs;
 mod set_aside;
@@ -73,6 +74,7 @@ mod upgrades;
 mod uses;
 mod voters;
 mod waits;
+mod wide_cuts;
 mod widths;
 mod working;
 mod yielding;
@@ -125,6 +127,7 @@ fn config() -> Config {
     Config {
         process,
         address: "leader:0".into(),
+        lock: Some("lock".into()),
         algorithms: phantom_algorithms::Registry::standard()
             .with_shared::<tally::Tally<8, 64>>("tally")
             .with_shared::<tally::Tally<64, 8>>("turns"),
