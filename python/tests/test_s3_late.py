@@ -160,22 +160,26 @@ def test_a_file_that_the_server_spoils_in_a_copy_is_written_again(s3, graph, mon
 def test_a_late_removal_in_a_versioned_bucket_spares_a_later_marker(
     s3: Any, graph: phantom.Graph, monkeypatch: pytest.MonkeyPatch
 ) -> None:
+    # While it checks signatures, the mock fails at a request that has one in its URL.
+    monkeypatch.setattr("moto.settings.INITIAL_NO_AUTH_ACTION_COUNT", float("inf"))
     bucket = "late"
     s3.create_bucket(Bucket=bucket)
     s3.put_bucket_versioning(Bucket=bucket, VersioningConfiguration={"Status": "Enabled"})
     folder = f"s3://{bucket}/night"
     graph.cc().export(folder)
     is_held, may_end, has_ended = threading.Event(), threading.Event(), threading.Event()
-    serve = S3Response.delete_object
+    serve, versions = S3Response.delete_object, []
 
     def remove(request: Any) -> Any:
         if request.parse_key_name() != "night/cc/_SUCCESS" or is_held.is_set():
             return serve(request)
+        versions.extend(request.querystring.get("versionId", []))
         is_held.set()
         may_end.wait(120)
-        answer = serve(request)
-        has_ended.set()
-        return answer
+        try:
+            return serve(request)
+        finally:
+            has_ended.set()
 
     monkeypatch.setattr(S3Response, "delete_object", remove)
     job = graph.pagerank()
@@ -183,4 +187,5 @@ def test_a_late_removal_in_a_versioned_bucket_spares_a_later_marker(
     job.save(f"{folder}/cc")
     may_end.set()
     assert has_ended.wait(120)
+    assert versions, "the removal named no version"
     assert s3.head_object(Bucket=bucket, Key="night/cc/_SUCCESS")["ContentLength"] == 0

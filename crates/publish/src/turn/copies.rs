@@ -4,6 +4,7 @@
 //! must recur, the marker's and a download's. Such a file is first replaced with a tombstone, which is copied out of the turn
 //! like anything else and holds the turn's name. It is then removed on condition that it is still that tombstone. For servers
 //! that ignore the condition, requests are also sent only within a [`LEASE`], and a successor waits for a tombstone to go.
+//! A bucket that keeps versions needs no tombstone for the marker, since a removal there can name its version.
 //!
 //! On a server that has only plain copies, one that has read its source ends even if its turn has.
 //! So whoever goes on with the same export gives the parts the same
@@ -18,7 +19,7 @@ use phantom_store::{Entry, Kind, Mode, Moves, NewFile, Outage, Place};
 
 use super::{Fence, ID_DIGITS, LEASE, MARKER, Ready, Source, TURN_PREFIX, Turn, is_turn, uploads};
 use crate::SUCCESS_FILE;
-use crate::contents::{Contents, is_download, is_hash};
+use crate::contents::{Contents, is_download, is_hash, is_table_name};
 
 const TOMBSTONE: &str = "old-tombstone";
 /// Removing this from a turn shows whether the server honours conditions.
@@ -119,6 +120,10 @@ impl Fence for Copies {
     }
 
     fn remove(&self, turn: &Turn, name: &str) -> io::Result<()> {
+        // Tables are what a bucket keeps versions for. While the turn is held, no version is a later publisher's.
+        if !is_table_name(name) && object(&turn.place, name)?.delete_versions(|| turn.check())? {
+            return Ok(());
+        }
         if name == SUCCESS_FILE || is_download(name) {
             renew(turn)?;
             let fill = |upload: &Upload| upload.put(turn.name().into());

@@ -328,7 +328,7 @@ impl Turn {
         // The last sync covers these too, or a power cut could bring them back.
         change.draft.iter().try_for_each(|draft| self.place.remove(draft))?;
         self.close();
-        naming.iter().try_for_each(|naming| self.place.remove(naming))?;
+        naming.iter().try_for_each(|naming| self.place.erase(naming))?;
         self.sync()
     }
 
@@ -432,11 +432,11 @@ fn end(place: &Place, name: &str) -> io::Result<()> {
     };
     let mut attempt = 0;
     loop {
-        turn.remove(MARKER)?;
+        turn.erase(MARKER)?;
         let mut files = turn.entries()?;
         files.retain(|entry| is_of_a_turn(&entry.name));
         turn.for_each(&files, |entry| {
-            uploads::abort(place, &turn, entry).and_then(|()| turn.remove(&entry.name))
+            uploads::abort(place, &turn, entry).and_then(|()| turn.erase(&entry.name))
         })?;
         attempt += 1;
         match if_there(place.store().remove_folder(&place.reach(name))) {
