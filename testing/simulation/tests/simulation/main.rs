@@ -11,3 +11,4 @@ mod links;
 mod racks;
 mod seeds;
 mod sick_disks;
+mod silences;
