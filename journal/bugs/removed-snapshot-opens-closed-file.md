@@ -1,12 +1,11 @@
 # The files of a removed snapshot are open again
 
-**State:** open. **Found by** an independent test of the operator's tools.
+**State:** mended. **Found by** an independent test of the operator's tools.
 
-**How it shows.** The operator's input lies in a load root. Once its snapshot is removed, a user loads the files and reads a column that her grant closes (P57, P70).
+**How it showed.** The operator's input lies in a load root. Once its snapshot is removed, a user loads the files and reads a column that her grant closes (P57, P70).
 
-**Cause.** [The closed paths](load-root-opens-closed-columns.md) are those of the snapshots that are listed.
+**Cause.** The paths that were closed to her were those of the snapshots that were listed.
 
-**Why it is not mended.** The catalogue would have to keep every path that was ever loaded, with its columns, and nothing could reopen a path whose file has been replaced. No such fix was tried.
-Keeping the input out of the roots closes it, as the manual says.
+**Fix.** [A column in a load root can no longer be closed](load-root-opens-closed-columns.md), so the grant or the operator's load is refused.
 
-**Test.** The second test in `tests/sandboxed/test_load_root_opens_closed_columns.py` is expected to fail.
+**Test.** `tests/sandboxed/test_load_root_opens_closed_columns.py`.

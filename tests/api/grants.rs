@@ -344,57 +344,6 @@ fn a_request_whose_body_arrives_after_its_tokens_end_is_not_carried_out() -> Res
 }
 
 #[test]
-fn the_files_of_a_closed_column_cannot_be_loaded_by_any_path() -> Result<()> {
-    let payroll = Payroll::start()?;
-    let path = |name: &str| payroll.site.path(&format!("open/{name}"));
-    for folder in ["pay/1", "pay-mine", "links"] {
-        fs::create_dir_all(path(folder))?;
-    }
-    for file in ["pay/1/a.csv", "pay-mine/a.csv"] {
-        fs::write(path(file), "src,dst,wage\n1,2,4711\n")?;
-    }
-    symlink("pay/1", path("latest"))?;
-    symlink("../pay/1/a.csv", path("links/b.csv"))?;
-    payroll.operator("load pay --edge-columns wage").path("--edges", path("latest/*.csv")).succeed()?;
-    payroll.operator("grant pay* --user eve --except wage,tax_number").succeed()?;
-    for way in ["pay/1/a.csv", "pay", "latest", "p?y/*/a.csv", "links", "links/b.csv", "links/../pay/1"] {
-        payroll
-            .eve("load mine --edge-columns wage")
-            .path("--edges", path(way))
-            .fail(&["not been granted"])?;
-    }
-    // The closed column of `payroll` is not in its edges' file.
-    for (name, way) in [("own", "pay-mine"), ("plain", "edges.csv")] {
-        payroll.eve("load").arg(name).path("--edges", path(way)).succeed()?;
-    }
-    Ok(())
-}
-
-#[test]
-fn they_are_closed_although_the_operator_has_named_them_from_outside_the_root() -> Result<()> {
-    let payroll = Payroll::start()?;
-    let path = |name: &str| payroll.site.path(name);
-    let ways = [("a", "link/a.csv"), ("b", "op*/b.csv"), ("c", "links")];
-    fs::create_dir(path("links"))?;
-    symlink("open", path("link"))?;
-    symlink("../open/c.csv", path("links/c.csv"))?;
-    for (name, way) in ways {
-        fs::write(path(&format!("open/{name}.csv")), "src,dst,wage\n1,2,4711\n")?;
-        payroll
-            .operator(&format!("load pay-{name} --edge-columns wage"))
-            .path("--edges", path(way))
-            .succeed()?;
-    }
-    payroll.operator("grant pay* --user eve --except wage,tax_number").succeed()?;
-    for (name, _) in ways {
-        let file = path(&format!("open/{name}.csv"));
-        payroll.eve("load mine --edge-columns wage").path("--edges", file).fail(&["not been granted"])?;
-    }
-    payroll.eve("load plain").path("--edges", path("open/edges.csv")).succeed()?;
-    Ok(())
-}
-
-#[test]
 fn a_grantee_repeats_the_operators_load_through_a_link() -> Result<()> {
     let site = Site::start("")?;
     let link = site.path("open/latest.csv");

@@ -108,7 +108,10 @@ pub struct Files {
     /// The folders in which every file on a disk must lie, unless the operator asks. No client can send them.
     #[serde(skip)]
     pub roots: Option<Vec<String>>,
-    /// The operator's paths that hold a column which is closed to the user.
+    /// The folders and prefixes from which any user may load, whoever asks.
+    #[serde(skip)]
+    pub load_roots: Vec<String>,
+    /// The folders from which the operator has loaded a column that is closed to the user.
     #[serde(skip)]
     pub closed: Vec<String>,
     /// Whether it repeats a load of the operator's, whose links were read as they were spelled.

@@ -242,8 +242,8 @@ pub trait Service: Send + Sync {
     async fn grants(&self, user: Option<&str>) -> Result<Vec<Grant>>;
 
     /// Stores a grant durably, replacing any with the same giver, user and pattern. Unless that is allowed, it must close
-    /// no column that all the snapshots which it matches lack.
-    async fn grant(&self, grant: Grant, allows_unknown_columns: bool) -> Result<()>;
+    /// no column that all the snapshots which it matches lack. The operator's closes none that lies in the `load_roots`.
+    async fn grant(&self, grant: Grant, allows_unknown_columns: bool, load_roots: &[String]) -> Result<()>;
 
     /// Ends a grant of the `caller`'s durably, and fails the jobs that needed it.
     async fn revoke(&self, revocation: Revocation, caller: Option<&str>) -> Result<()>;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_api::Source;
-use phantom_tables::{Contents, Proof};
+use phantom_tables::{ColumnPlaces, Contents, Proof};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -26,6 +26,8 @@ pub struct Asked {
     pub source: Value,
     /// That of its files, once they are planned. It shows a change that has left their sizes and times as they were.
     pub proof: Option<Proof>,
+    /// Where its columns are read, once its files are planned, if it is the operator's.
+    pub places: ColumnPlaces,
 }
 
 impl Asked {
@@ -39,7 +41,12 @@ impl Asked {
         if let Some(files) = flags.get_mut("files").and_then(Value::as_object_mut) {
             files.retain(|field, _| field != "edges" && field != "vertices");
         }
-        Self { flags: Fingerprint::of(&flags), source: shown(source), proof: None }
+        Self {
+            flags: Fingerprint::of(&flags),
+            source: shown(source),
+            proof: None,
+            places: ColumnPlaces::default(),
+        }
     }
 
     /// Adds which version of each table was read, if any has a log.
@@ -90,6 +97,9 @@ pub struct Origin {
     /// As [`Asked::proof`].
     #[serde(default)]
     pub proof: Option<Proof>,
+    /// As [`Asked::places`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub places: Option<ColumnPlaces>,
     /// The latest load that succeeded, for the loader and for each user who has repeated it.
     successes: Vec<Success>,
 }
@@ -108,7 +118,12 @@ impl Origin {
             phantom_ingest::Source::Files(plan) if contents.is_some() => Some(plan.proof(contents)),
             _ => asked.proof,
         };
-        Self { flags: Some(asked.flags.clone()), proof, successes: Vec::new() }
+        Self {
+            flags: Some(asked.flags.clone()),
+            proof,
+            places: Some(asked.places.clone()),
+            successes: Vec::new(),
+        }
     }
 
     /// Notes that this user's load has succeeded just now.

@@ -34,6 +34,11 @@ pub struct Rights {
 impl Rights {
     pub const ALL: Self = Self { closed: BTreeSet::new() };
 
+    /// Those that one grant gives by itself.
+    pub fn given_by(grant: &Grant) -> Self {
+        Self { closed: grant.except.iter().map(|column| plain(column)).collect() }
+    }
+
     pub fn is_all(&self) -> bool {
         self.closed.is_empty()
     }
@@ -230,6 +235,6 @@ fn granted(
     let grants = &view.tables.grants;
     let of_loader = loader.into_iter().flat_map(|loader| grants.between(Some(loader), user));
     let applying = grants.between(None, user).chain(of_loader).filter(|(pattern, _)| applies(pattern));
-    let closed = applying.map(|(_, grant)| BTreeSet::from_iter(grant.except.iter().map(|it| plain(it))));
+    let closed = applying.map(|(_, grant)| Rights::given_by(grant).closed);
     closed.reduce(|some, others| &some & &others).map(|closed| Rights { closed })
 }

@@ -23,7 +23,7 @@ use tokio::task::JoinSet;
 use crate::cluster::{Access, Cluster};
 use crate::history::Scope;
 use crate::leader::stamped;
-use crate::queries::{batches, interrupted, jobs, reports, reruns, results, snapshots, user_loads, users};
+use crate::queries::{batches, interrupted, jobs, load_roots, reports, reruns, results, snapshots, users};
 use crate::tables::{Subject, Ticket, Tokens, bytes_of_write};
 use crate::view::View;
 use crate::{Coordinator, admission, edges, exporter, rights, rows, sizing, source};
@@ -141,7 +141,7 @@ impl Coordinator {
         if leadership.query(|view, _| snapshots::load_status(view, request)).await?.is_none() {
             let invalid = |reason| ErrorKind::Invalid.because(reason);
             let LoadRequest { mirroring, user, .. } = &request.load;
-            let source = leadership.peek(|view| user_loads::source(view, &request.load));
+            let source = leadership.peek(|view| load_roots::source(view, &request.load));
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
             let earlier =
                 leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
@@ -154,6 +154,7 @@ impl Coordinator {
                     Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
                 };
             let take = |cluster: &mut Cluster| {
+                load_roots::check_load(cluster.view(), &request.load, &planned)?;
                 let graph = cluster.take_load(request, planned, mirroring.unwrap_or_default())?;
                 Ok(graph.map(|graph| snapshots::repeat_status(cluster.view(), graph)))
             };
@@ -577,9 +578,10 @@ impl Service for Coordinator {
         self.leadership()?.query(|view, _| Ok(users::grants(view, user))).await
     }
 
-    async fn grant(&self, grant: Grant, allows_unknown_columns: bool) -> Result<()> {
+    async fn grant(&self, grant: Grant, allows_unknown_columns: bool, roots: &[String]) -> Result<()> {
         let give = |cluster: &mut Cluster| {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
+            load_roots::check_grant(cluster.view(), &grant, roots)?;
             cluster.grant(grant.clone()).map(|()| String::new())
         };
         let Grant { granted_by, user, pattern, .. } = &grant;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
+use phantom_tables::{Input, Origin, Places, READERS_VERSION, SpecTable, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
@@ -86,7 +86,9 @@ pub fn plan_by(
             missing_header = files.missing_header.clone();
             let input = input(files)?;
             text = input.text.clone();
-            let plan = survey(&input).map_err(|error| error.to_string())?;
+            let mut plan = survey(&input).map_err(|error| error.to_string())?;
+            // No node needs them.
+            asked.places = plan.places.take().unwrap_or_default();
             asked.note_versions(&plan.versions);
             Source::Files(plan)
         }
@@ -156,6 +158,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_unmatched,
         allow_unmarked,
         roots,
+        load_roots,
         closed,
         keeps_links,
     } = files;
@@ -192,7 +195,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_unmatched,
         allow_unmarked,
         roots,
-        closed,
+        load_roots,
+        closed: Places(closed.into_iter().collect()),
         keeps_links,
         wants_contents: false,
         pinned: BTreeMap::new(),

@@ -150,6 +150,7 @@ impl Spec {
             property_bytes: vertices * self.row_bytes(Table::Vertices),
             checks: Default::default(),
             contents: None,
+            places: None,
             warnings: Vec::new(),
             versions: Default::default(),
             join: Default::default(),

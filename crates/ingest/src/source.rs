@@ -80,6 +80,7 @@ impl Source {
             versions: Default::default(),
             checks: whole.checks.clone(),
             join: whole.join.clone(),
+            places: None,
             ..*whole
         };
         let mut vertex_files: Vec<_> = whole.vertices.iter().enumerate().collect();

@@ -15,7 +15,7 @@ use crate::finds::identity;
 use crate::listing::is_hidden_data;
 
 const WILDCARDS: [char; 4] = ['*', '?', '[', '{'];
-const ANY_FOLDERS: &str = "**";
+pub const ANY_FOLDERS: &str = "**";
 /// How many folders and files one glob may have looked into.
 const MOST_LOOKS: usize = 1 << 20;
 /// How many names it may have from its first wildcard on.

@@ -13,7 +13,6 @@
 
 mod ambiguities;
 mod checks;
-mod closed;
 mod csv;
 mod edge_columns;
 mod extents;
@@ -35,6 +34,7 @@ mod origins;
 mod packed;
 mod parquet;
 mod partitions;
+mod places;
 mod plan;
 mod proof;
 mod schema;
@@ -63,6 +63,7 @@ pub use original::Original;
 pub use origins::{MOST_ORIGINS, Origin};
 pub use phantom_lake::{path_of, split_version};
 pub use phantom_store::{Digest, Error};
+pub use places::{ColumnPlaces, Places};
 pub use proof::{Contents, Proof};
 pub use spec::{Join, SpecTable};
 pub use split::Split;
@@ -106,8 +107,10 @@ pub struct Input {
     pub allow_unmarked: bool,
     /// If these are given, no file on a disk is read unless it lies in one of them, wherever links lead and whenever.
     pub roots: Option<Vec<String>>,
-    /// Paths of which nothing may be read.
-    pub closed: Vec<String>,
+    /// The folders and prefixes from which any user may load, whoever's load this is.
+    pub load_roots: Vec<String>,
+    /// The places of the columns that are closed to its user. It is refused if any lies in one of those.
+    pub closed: Places,
     /// Whether links are read as they are spelled even within the `roots`, as they are without any.
     pub keeps_links: bool,
     /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
@@ -188,6 +191,8 @@ pub struct Plan<S = Split> {
     pub versions: BTreeMap<String, i64>,
     /// Those of its files, if it is small or they were asked for.
     pub contents: Option<Contents>,
+    /// Where its columns are read, unless it is confined to [`Input::roots`].
+    pub places: Option<ColumnPlaces>,
 }
 
 /// A column of ids.

@@ -11,7 +11,7 @@ use phantom_format::columns::Field;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 
 use crate::split::{Format, Table};
-use crate::{Checks, Contents, IdKind, Join, Plan, Split};
+use crate::{Checks, ColumnPlaces, Contents, IdKind, Join, Plan, Split};
 use phantom_store::file::File;
 
 #[derive(Serialize, Deserialize)]
@@ -29,6 +29,8 @@ struct PackedPlan {
     versions: BTreeMap<String, i64>,
     join: Join,
     contents: Option<Contents>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    places: Option<ColumnPlaces>,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -115,6 +117,7 @@ impl Serialize for Plan {
             versions: self.versions.clone(),
             join: self.join.clone(),
             contents: self.contents,
+            places: self.places.clone(),
         };
         packed.serialize(serializer)
     }
@@ -136,6 +139,7 @@ impl<'de> Deserialize<'de> for Plan {
             versions,
             join,
             contents,
+            places,
         } = PackedPlan::deserialize(deserializer)?;
         let edges = edges.unpack()?;
         let vertices = vertices.unpack()?;
@@ -153,6 +157,7 @@ impl<'de> Deserialize<'de> for Plan {
             versions,
             join,
             contents,
+            places,
         })
     }
 }

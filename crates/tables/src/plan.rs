@@ -14,17 +14,13 @@ use crate::schema::{self, Properties};
 use crate::spec::Shape;
 use crate::split::{Format, Table};
 use crate::survey::Survey;
-use crate::{Checks, Error, Input, Join, Plan, Split, finds};
+use crate::{Checks, ColumnPlaces, Error, Input, Join, Places, Plan, Split, finds};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
     pub fn plan(&self) -> Result<Plan, Error> {
-        outage::await_descriptors(|| {
-            let closed = crate::closed::Closed::apart_from(self)?;
-            let plan = self.plan_tables()?;
-            plan.files().try_for_each(|file| closed.check(&file.path))?;
-            Ok(plan)
-        })
+        self.check_roots_hold_nothing_closed()?;
+        outage::await_descriptors(|| self.plan_tables())
     }
 
     /// All paths that it names.
@@ -60,6 +56,7 @@ impl Input {
             checks: Checks::default(),
             warnings,
             contents: None,
+            places: None,
             versions: versions(&all),
         };
         let numbers = (0..edge_tables).chain(0..);
@@ -75,6 +72,10 @@ impl Input {
             all_splits.append(&mut splits(findings.surveys, table));
         }
         plan.contents = plan.hash_contents(self.wants_contents)?;
+        plan.places = self.roots.is_none().then(|| ColumnPlaces {
+            edges: Places::of(&plan.edges, &self.load_roots),
+            vertices: Places::of(&plan.vertices, &self.load_roots),
+        });
         plan.find_checked_origins();
         Ok(plan)
     }

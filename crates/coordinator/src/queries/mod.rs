@@ -5,6 +5,7 @@
 pub mod batches;
 pub mod interrupted;
 pub mod jobs;
+pub mod load_roots;
 pub mod losses;
 pub mod presence;
 pub mod reports;
@@ -12,6 +13,5 @@ pub mod reruns;
 pub mod results;
 mod shares;
 pub mod snapshots;
-pub mod user_loads;
 pub mod users;
 pub mod uses;

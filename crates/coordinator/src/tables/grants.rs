@@ -36,6 +36,12 @@ impl Grants {
         by_pattern.flat_map(BTreeMap::values).map(|(_, grant)| grant)
     }
 
+    /// What one `giver` has granted to anyone.
+    pub fn given_by(&self, giver: Option<&str>) -> impl Iterator<Item = &(Pattern, Grant)> {
+        let given = self.by_giver.get(&giver.map(str::to_owned));
+        given.into_iter().flat_map(|given| given.by_user.values()).flat_map(BTreeMap::values)
+    }
+
     /// What one `giver` has granted to one `user`.
     pub fn between(&self, giver: Option<&str>, user: &str) -> impl Iterator<Item = &(Pattern, Grant)> {
         let given = self.by_giver.get(&giver.map(str::to_owned));

@@ -39,10 +39,19 @@ impl LazyRoots {
     pub fn holding(&self, path: &Path) -> Option<&Path> {
         [true, false].into_iter().find_map(|is_on_the_way| {
             let roots = self.roots.iter().filter(|root| path.starts_with(&root.mount) == is_on_the_way);
-            let resolved =
-                roots.filter_map(|root| root.resolved.get_or_init(|| (self.resolve)(&root.path)).as_deref());
+            let resolved = roots.filter_map(|root| self.resolved(root));
             resolved.filter(|root| path.starts_with(root)).max_by_key(|root| root.as_os_str().len())
         })
+    }
+
+    /// The roots whose mounts are on the way to `path`, each as it is spelled and with its links resolved. No other mount is asked.
+    pub fn on_the_way_to<'a>(&'a self, path: &Path) -> impl Iterator<Item = (&'a str, &'a Path)> {
+        let roots = self.roots.iter().filter(|root| path.starts_with(&root.mount));
+        roots.filter_map(|root| Some((root.path.as_str(), self.resolved(root)?)))
+    }
+
+    fn resolved<'a>(&self, root: &'a Root) -> Option<&'a Path> {
+        root.resolved.get_or_init(|| (self.resolve)(&root.path)).as_deref()
     }
 }
 

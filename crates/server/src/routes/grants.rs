@@ -33,6 +33,7 @@ pub struct Leniency {
 /// It replaces the caller's grant with the same user and pattern.
 #[utoipa::path(post, path = "/v1/grants", params(Leniency, Once), request_body = Grant, responses((status = OK, body = Grant)))]
 pub async fn grant(
+    State(server): Shared,
     Once(service): Once,
     caller: Extension<Caller>,
     Query(leniency): Query<Leniency>,
@@ -44,7 +45,7 @@ pub async fn grant(
     grant.except.sort();
     grant.except.dedup();
     grant.granted_by = caller.user().map(str::to_owned);
-    service.grant(grant.clone(), leniency.allow_unknown_columns.unwrap_or(false)).await?;
+    service.grant(grant.clone(), leniency.allow_unknown_columns.unwrap_or(false), &server.roots.0).await?;
     Ok(Json(grant))
 }
 

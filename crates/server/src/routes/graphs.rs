@@ -37,8 +37,9 @@ pub async fn load(
     request.like.iter().try_for_each(|like| check_name("snapshot", like))?;
     request.key = caller.scope(&request.key);
     request.user = caller.user().map(str::to_owned);
-    if let Source::Files(files) = &request.source {
+    if let Source::Files(files) = &mut request.source {
         files.paths().iter().try_for_each(|path| check_absolute(path))?;
+        files.load_roots = server.roots.0.clone();
     }
     if let Some(graph) = service.ended_load(&request).await? {
         return Ok(Json(Load::Done { graph }));

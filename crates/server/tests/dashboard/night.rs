@@ -384,7 +384,7 @@ impl Service for Night {
         unused()
     }
 
-    async fn grant(&self, _: phantom_api::Grant, _: bool) -> Result<()> {
+    async fn grant(&self, _: phantom_api::Grant, _: bool, _: &[String]) -> Result<()> {
         unused()
     }
 
