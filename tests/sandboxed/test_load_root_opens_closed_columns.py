@@ -51,13 +51,13 @@ def test_a_column_in_a_root_cannot_be_closed_by_any_path() -> None:
     (SCRATCH / "links").mkdir()
     (SCRATCH / "links/pay.csv").symlink_to(file)
     tables = "".join(f'[[edges]]\npath = "{path}"\n' for path in (private, file))
-    spec = write(SCRATCH / "spec.toml", tables)
+    spec = write(SCRATCH / "spec.toml", f'edge_columns = ["wage"]\n{tables}')
     staff = write(ROOT / "staff.csv", "id,wage\n1,4711\n")
     cluster = Cluster(2, "--load-root", str(ROOT))
     ways = [file, file.parent, ROOT / "m*/pay.csv", SCRATCH / "ro*/monday", SCRATCH / "link/monday"]
     for way in [*ways, SCRATCH / "links", SCRATCH / "private/../root/monday"]:
         assert_cannot_be_closed(cluster, "pay", wages(way))
-    assert_cannot_be_closed(cluster, "spec", ["--spec", str(spec), "--edge-columns", "wage"])
+    assert_cannot_be_closed(cluster, "spec", ["--spec", str(spec)])
     assert_cannot_be_closed(cluster, "staff", ["--edges", str(private), "--vertices", str(staff)])
 
 
