@@ -194,6 +194,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         allow_empty,
         allow_unmatched,
         allow_unmarked,
+        // Only the operator's load has no roots.
+        wants_places: roots.is_none(),
         roots,
         load_roots,
         closed: Places(closed.into_iter().collect()),

@@ -115,6 +115,8 @@ pub struct Input {
     pub keeps_links: bool,
     /// Whether the plan is to find its files' [`Contents`], however much it must read for that.
     pub wants_contents: bool,
+    /// Whether the plan is to find its [`ColumnPlaces`].
+    pub wants_places: bool,
     /// The [versions](Plan::versions) of an earlier plan. Those tables are read as they were then, unless a path names a version.
     pub pinned: BTreeMap<String, i64>,
 }
@@ -191,7 +193,7 @@ pub struct Plan<S = Split> {
     pub versions: BTreeMap<String, i64>,
     /// Those of its files, if it is small or they were asked for.
     pub contents: Option<Contents>,
-    /// Where its columns are read, unless it is confined to [`Input::roots`].
+    /// Where its columns are read, if that was asked for.
     pub places: Option<ColumnPlaces>,
 }
 

@@ -72,7 +72,7 @@ impl Input {
             all_splits.append(&mut splits(findings.surveys, table));
         }
         plan.contents = plan.hash_contents(self.wants_contents)?;
-        plan.places = self.roots.is_none().then(|| ColumnPlaces {
+        plan.places = self.wants_places.then(|| ColumnPlaces {
             edges: Places::of(&plan.edges, &self.load_roots),
             vertices: Places::of(&plan.vertices, &self.load_roots),
         });
