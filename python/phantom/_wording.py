@@ -8,6 +8,7 @@ _SWITCHES = [
     "allow_empty",
     "allow_unmarked",
     "allow_unmatched",
+    "decimal_comma",
     "string_ids",
     "undirected",
     "header",

@@ -91,6 +91,8 @@ class Reading(Generating, total=False):
     quote: str | None
     escape: str | None
     null: str | Iterable[str]
+    decimal_comma: bool
+    date_order: str | None
     allow_empty: bool
     allow_unmatched: bool
     allow_unmarked: bool

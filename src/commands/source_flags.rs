@@ -81,6 +81,12 @@ struct Tables {
     /// A word for NULL in text files; may be repeated. With '', no word is
     #[arg(long, value_name = "TEXT", allow_negative_numbers = true)]
     null: Vec<String>,
+    /// Numbers in text files are written as 1.234,5
+    #[arg(long)]
+    decimal_comma: bool,
+    /// Dates in text files are written as 31/01/2026 (dmy) or 01/31/2026 (mdy)
+    #[arg(long, value_name = "ORDER", value_parser = ["dmy", "mdy"])]
+    date_order: Option<String>,
     /// Load even if --edge-where keeps no row
     #[arg(long)]
     allow_empty: bool,
@@ -145,6 +151,8 @@ impl Tables {
             quote: self.quote,
             escape: self.escape,
             null: self.null,
+            decimal_comma: self.decimal_comma,
+            date_order: self.date_order,
             allow_empty: self.allow_empty,
             allow_unmatched: self.allow_unmatched,
             allow_unmarked: self.allow_unmarked,

@@ -96,6 +96,12 @@ pub struct Files {
     /// The words for NULL in CSV files. One may be given without a list, and the empty one says that there is none.
     #[serde(default, deserialize_with = "one_or_many", skip_serializing_if = "Vec::is_empty")]
     pub null: Vec<String>,
+    /// Whether numbers in CSV files have a comma before their fraction, and perhaps points between thousands.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub decimal_comma: bool,
+    /// `dmy` or `mdy`: the order of dates in CSV files that end in their year.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date_order: Option<String>,
     /// Loads a graph even if `edge_where` keeps none of its rows.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub allow_empty: bool,

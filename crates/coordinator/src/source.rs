@@ -6,7 +6,7 @@ use std::sync::Arc;
 use phantom_api::{self as api, Files, Generated};
 use phantom_generate::Spec;
 use phantom_ingest::{Identity, Source};
-use phantom_tables::{Input, Origin, READERS_VERSION, SpecTable, TextOptions};
+use phantom_tables::{Input, Notation, Origin, READERS_VERSION, SpecTable, TextOptions};
 
 use crate::fingerprint::Fingerprint;
 use crate::origin::Asked;
@@ -152,6 +152,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         quote,
         escape,
         null: nulls,
+        decimal_comma,
+        date_order,
         allow_empty,
         allow_unmatched,
         allow_unmarked,
@@ -163,6 +165,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         Ok(kind) => Ok((column, kind)),
         Err(error) => Err(format!("column {column}: {error}")),
     });
+    let notation = Notation { decimal_comma, date_order: date_order.map(|order| order.parse()).transpose()? };
     let edge_tables = edge_tables.into_iter().map(|table| SpecTable {
         paths: table.path,
         ids: vec![(table.src, table.src_prefix), (table.dst, table.dst_prefix)],
@@ -187,7 +190,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         string_ids,
         types: types.collect::<Result<_, _>>()?,
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,
-        text: TextOptions { header, delimiter, comment, quote, escape, nulls },
+        text: TextOptions { header, delimiter, comment, quote, escape, nulls, notation },
         allow_empty,
         allow_unmatched,
         allow_unmarked,

@@ -1,6 +1,6 @@
 //! Columns whose surveys could be read in two ways that give different answers. Each is refused with the flag that settles it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_format::columns::{Field, Kind};
 use phantom_store::file::File;
@@ -45,13 +45,37 @@ pub fn refuse_properties(
     refuse_other_capitals(input, columns, |name| read.contains_key(name))
 }
 
+/// A warning for each of the first few `properties` that is text only because of some odd fields in these `columns`.
+pub fn odd_fields<'a>(
+    input: &Input,
+    columns: impl Iterator<Item = (&'a File, &'a Found)>,
+    properties: &[Field],
+) -> Vec<String> {
+    const MOST_NAMED: usize = 10;
+    let inferred =
+        properties.iter().filter(|it| it.kind == Kind::Text && !input.types.contains_key(&it.name));
+    let names = BTreeSet::from_iter(inferred.map(|field| &field.name));
+    let warning = |forms: Vec<(&File, &Found)>| {
+        let name = &forms[0].1.name;
+        let sample = survey::sampled(&forms);
+        let is_sampled = forms.iter().all(|(_, found)| matches!(found.kind, Evidence::Sampled(_)));
+        let (most, odd) = sample.odd_field().filter(|_| is_sampled)?;
+        Some(format!(
+            "`{name:.200}` is text, because it has {odd:?} among its {most}; correct that value, pass --null if it stands for \
+             NULL, or --type {name:.200}=text if text is meant"
+        ))
+    };
+    let columns = survey::by_name(columns.filter(|(_, found)| names.contains(&found.name)));
+    columns.into_iter().filter_map(warning).take(MOST_NAMED).collect()
+}
+
 /// Why the column `name` may not be text, if only a few words make it so.
 fn stray_words(name: &str, sample: Sample) -> Option<String> {
     let Sample { numbers, others, stray, spelled_null, has_code, has_word, .. } = sample;
     if let Some(number) = stray.as_ref().filter(|_| numbers > 0 && !has_word && !has_code) {
         return Some(format!(
             "`{name:.200}` has {number:?} among its numbers, which would make all of them text; write it as plainly as \
-             -1234.5, or pass --type {name:.200}=text"
+             -1234.5, or pass --decimal-comma if commas come before fractions, or --type {name:.200}=text"
         ));
     }
     let is_stray = |word: &String| {

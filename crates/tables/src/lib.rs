@@ -38,6 +38,7 @@ mod partitions;
 mod plan;
 mod proof;
 mod schema;
+mod side_files;
 mod spec;
 mod split;
 mod survey;
@@ -54,6 +55,7 @@ pub use self::parquet::{
     ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, result_label,
 };
 pub use checks::{Check, Checks};
+pub use csv::notation::{DateOrder, Notation};
 pub use extents::Extents;
 pub use globs::fixed_part;
 pub use identity::Identity;

@@ -15,7 +15,7 @@ use crate::finds::{Find, Shared, identity};
 use crate::lake::{self, Logs};
 use crate::logged::{LoggedTable, Mention};
 use crate::unfinished::{self, Drafts};
-use crate::{Input, globs, late_jobs};
+use crate::{Input, globs, late_jobs, side_files};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
 const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
@@ -197,6 +197,7 @@ impl Listing<'_> {
         files.retain(|file| !file.below(path).split('/').any(is_hidden));
         // Consoles stand in for folders with empty objects. Only a file on a disk has a stamp.
         files.retain(|file| file.len > 0 || file.stamp.is_some() || file.below(path).is_empty());
+        side_files::remove(path, &mut files, is_whole, &self.walk)?;
         let found = files.len();
         let before = self.files.len();
         files.into_iter().try_for_each(|file| self.add_file(file))?;

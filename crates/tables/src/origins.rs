@@ -136,6 +136,7 @@ impl Table {
             ids,
             edge_rows,
             nulls,
+            notation,
             has_seen_escapes,
             doubts_points,
             partitions,
@@ -145,7 +146,7 @@ impl Table {
             shape,
         } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
-        Identity::of(&(kept, edge_rows, nulls, has_seen_escapes, doubts_points, partitions, shape))
+        Identity::of(&(kept, edge_rows, nulls, notation, has_seen_escapes, doubts_points, partitions, shape))
     }
 
     fn how_read<'a>(&self, fields: impl Iterator<Item = &'a Field>) -> Vec<(&'a Field, bool)> {

@@ -14,7 +14,7 @@ use crate::schema::{self, Properties};
 use crate::spec::Shape;
 use crate::split::{Format, Table};
 use crate::survey::Survey;
-use crate::{Checks, Error, Input, Join, Plan, Split, finds};
+use crate::{Checks, Error, Input, Join, Plan, Split, ambiguities, finds};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -47,6 +47,9 @@ impl Input {
         let (edges, vertices) = all.split_at(edge_tables);
         let (edge_fields, of_edges) = schema::of_edges(self, edges, &id_readings)?;
         let (fields, of_vertices) = schema::of_vertices(self, vertices, &mut warnings)?;
+        for (tables, fields) in [(edges, &edge_fields), (vertices, &fields)] {
+            warnings.extend(ambiguities::odd_fields(self, tables.iter().flat_map(Findings::offered), fields));
+        }
         let mut plan = Plan {
             ids,
             join: Join::of(&fields, &of_vertices),
@@ -114,6 +117,7 @@ impl Input {
             chosen,
             has_seen_escapes: findings.has_seen_escapes,
             nulls: self.text.nulls.clone(),
+            notation: self.text.notation,
             doubts_points: ids.iter().filter(|id| id.doubts_points).map(name).collect(),
             partitions: findings.partitions.folders.clone(),
             in_folders: if has_edges { findings.pruning.in_folders.clone() } else { BTreeSet::new() },

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use phantom_format::columns::{Column, Field, decimal};
 use serde::{Deserialize, Serialize};
 
+use crate::csv::notation::Notation;
 use crate::edge_columns::EdgeRows;
 use crate::folders::Folders;
 use crate::logged::Entry;
@@ -62,6 +63,8 @@ pub(crate) struct Table {
     pub has_seen_escapes: bool,
     /// The words for NULL in text.
     pub nulls: Vec<String>,
+    #[serde(default, skip_serializing_if = "Notation::is_plain")]
+    pub notation: Notation,
     /// The columns of string ids among which some are integers, so that `2.0` may be meant as `2`.
     pub doubts_points: BTreeSet<String>,
     /// The columns that a file which lacks them takes from the names of its folders.
@@ -252,6 +255,7 @@ impl Table {
             chosen: chosen.clone(),
             has_seen_escapes: self.has_seen_escapes,
             nulls: nulls.clone(),
+            notation: self.notation,
             doubts_points: doubts_points.clone(),
             edge_rows: self.edge_rows,
             partitions: self.partitions.clone(),

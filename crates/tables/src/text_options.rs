@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
+use crate::{Error, Notation};
 
 /// Every field is compared with each word for NULL, so they are few and short.
 const MOST_NULL_WORDS: usize = 16;
@@ -24,6 +24,9 @@ pub struct TextOptions {
     pub escape: Option<String>,
     /// The words for NULL. If there is any, even the empty one, no other is suspected of being one.
     pub nulls: Vec<String>,
+    /// How numbers and dates are written.
+    #[serde(skip_serializing_if = "Notation::is_plain")]
+    pub notation: Notation,
 }
 
 /// The characters that [`TextOptions`] give. The inner `None` says that there is no such character.

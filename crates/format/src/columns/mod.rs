@@ -15,6 +15,7 @@ pub mod decimal;
 mod json;
 mod strings;
 pub mod time;
+mod zones;
 
 use std::fmt;
 

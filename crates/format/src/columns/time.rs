@@ -25,9 +25,11 @@ pub fn parse_date(text: &str) -> Option<i64> {
 }
 
 /// Microseconds since 1970-01-01 00:00 UTC of `YYYY-MM-DD[ hh:mm[:ss[.fraction]]][Z|±hh[[:]mm]]`, where a
-/// `T` may stand for the space. The zone may follow a space, and may be `UTC`. A time without one is UTC.
+/// `T` may stand for the space. The zone may follow a space, and may be `UTC` or a name such as `Europe/Berlin`. A time
+/// without one is UTC.
 pub fn parse_timestamp(text: &str) -> Option<i64> {
-    parse_usual(text.as_bytes()).or_else(|| parse_completed(text))
+    let unnamed = |text: &str| parse_usual(text.as_bytes()).or_else(|| parse_completed(text));
+    unnamed(text).or_else(|| super::zones::parse_named(text, unnamed))
 }
 
 /// Nearly every time in a file is `YYYY-MM-DD`, perhaps with ` hh:mm:ss`, and needs no parser to find its parts.

@@ -88,8 +88,34 @@ fn parse_line(number: usize, text: &str) -> Result<Line, String> {
     Ok(Line { number, name: name.clone(), job: parse_job(&value) })
 }
 
+fn has_float(value: &Value) -> bool {
+    match value {
+        Value::Array(items) => items.iter().any(has_float),
+        Value::Object(fields) => fields.values().any(has_float),
+        _ => value.is_f64(),
+    }
+}
+
+/// Makes an integer of each whole float, since pandas writes `2.0` in a column that has gaps. One of more than 15 digits
+/// may have been rounded, and is left.
+fn restore_integers(value: &mut Value) {
+    const LEAST_UNSURE: f64 = 1e15;
+    match value {
+        Value::Array(items) => items.iter_mut().for_each(restore_integers),
+        Value::Object(fields) => fields.values_mut().for_each(restore_integers),
+        _ => {
+            if let Some(whole) = value.as_f64().filter(|it| it.fract() == 0.0 && it.abs() < LEAST_UNSURE) {
+                *value = Value::from(whole as i64);
+            }
+        }
+    }
+}
+
 /// Reads one line's value as a job.
 pub fn parse_job(value: &Value) -> Result<Job, String> {
+    let mut restored = has_float(value).then(|| value.clone());
+    restored.iter_mut().for_each(restore_integers);
+    let value = restored.as_ref().unwrap_or(value);
     // Serde says what is wrong with a value, but not which field held it.
     for field in ["user", "algorithm", "where", "edge_where", "sources_where", "stop_where"] {
         if !(value[field].is_string() || value[field].is_null()) {
@@ -135,6 +161,15 @@ mod tests {
     fn a_batch_survives_printing() {
         let job = parse_batch("f", GOOD).unwrap().remove(0).job.unwrap();
         assert_eq!(format_batch(&[job]).trim(), GOOD);
+    }
+
+    #[test]
+    fn a_whole_float_is_that_integer_unless_it_may_have_lost_digits() {
+        let job = |text: &str| parse_batch("f", text).unwrap().remove(0).job;
+        assert_eq!(job(&GOOD.replace("-1", "-1.0").replace('3', "3.0")), job(GOOD));
+        for source in ["1.5", "9007199254740993.0"] {
+            assert!(job(&GOOD.replace("-1", source)).unwrap_err().contains("neither an int64"), "{source}");
+        }
     }
 
     #[test]

@@ -21,6 +21,8 @@ pub struct Target<'a> {
     /// Whether another field holds its digits.
     has_digits: bool,
     doubts_points: bool,
+    /// Whether it holds numbers or times in a notation that is not plain.
+    is_respelled: bool,
 }
 
 impl<'a> Target<'a> {
@@ -34,6 +36,8 @@ impl<'a> Target<'a> {
             is_digits: !field.is_visible(),
             has_digits: table.keeps_digits_of(&field.name),
             doubts_points: table.doubts_points.contains(&field.name),
+            is_respelled: !table.notation.is_plain()
+                && (!matches!(field.kind, Kind::Text | Kind::Bytes) || !field.is_visible()),
         };
         table.fields.iter().enumerate().map(target).collect()
     }
@@ -45,7 +49,25 @@ impl<'a> Target<'a> {
             column.push(id(cell, self)?);
         } else if self.nulls.has(cell) {
             column.push(Value::Null);
-        } else if self.is_digits {
+        } else if self.is_respelled {
+            let plain = self.table.notation.plain(cell.text).ok_or_else(|| {
+                format!(
+                    "`{}` is {}, which is no number with --decimal-comma",
+                    self.field.name,
+                    show(cell.text)
+                )
+            })?;
+            self.push_plain(Cell { text: &plain, ..cell }, column)?;
+        } else {
+            self.push_plain(cell, column)?;
+        }
+        Ok(())
+    }
+
+    /// Adds the value of a property's `cell`, which is in plain spelling and not known to be NULL.
+    #[inline]
+    fn push_plain(&self, cell: Cell, column: &mut ColumnBuilder) -> Result<(), String> {
+        if self.is_digits {
             let digits = str::from_utf8(cell.text).ok().and_then(decimal::digits);
             column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
         } else {
@@ -66,9 +88,11 @@ impl<'a> Target<'a> {
                 column.append(&Column::ints(integers));
                 self.push_each(run, first, position, column, |row| run.integer(row, position).map(Value::Int))
             }
-            Kind::Float if has_no_null_words => self.push_each(run, 0, position, column, |row| {
-                value::short_float(run.cell(row, position).text).map(Value::Float)
-            }),
+            Kind::Float if has_no_null_words && !self.is_respelled => {
+                self.push_each(run, 0, position, column, |row| {
+                    value::short_float(run.cell(row, position).text).map(Value::Float)
+                })
+            }
             Kind::Text if has_no_null_words && run.is_utf8() => {
                 self.push_each(run, 0, position, column, |row| {
                     let text = run.cell(row, position).text;
@@ -196,7 +220,15 @@ fn misfit(text: &[u8], Field { name, kind, .. }: &Field, is_chosen: bool) -> Str
         Kind::Date | Kind::Timestamp if is_chosen => {
             return format!(
                 "`{name}` is {}, and a {kind} starts with its year and has its zone as UTC or an offset, as in \
-                 2026-01-31 18:00 -08:00; write it so, or pass --null if that stands for NULL",
+                 2026-01-31 18:00 -08:00, or as a name such as Europe/Berlin where clocks showed that time just once; write it \
+                 so, or pass --date-order dmy or mdy if its year comes last, or --null if that stands for NULL",
+                show(text)
+            );
+        }
+        Kind::Int | Kind::Float if text.contains(&b',') && value::is_formatted_number(text) => {
+            return format!(
+                "`{name}` is {}, in a column of kind {kind}; if that is a decimal comma, pass --decimal-comma, and if not, \
+                 write it as plainly as -1234.5, or pass --type {name}=text",
                 show(text)
             );
         }

@@ -84,7 +84,7 @@ impl Floats {
         if let Some(number) = self.doubted.as_deref().or(self.in_doubt(table_has_decimal_commas, has_integer))
         {
             return Some(format!(
-                "`{name:.200}` has {number:?}, whose point may part thousands; if it does, write the numbers without separators, \
+                "`{name:.200}` has {number:?}, whose point may part thousands; if it does, pass --decimal-comma, \
                  and if it is a decimal point, pass --type {name:.200}=float"
             ));
         }

@@ -4,7 +4,7 @@
 //! that could be read in two ways is refused with the flag that settles it.
 //!
 //! `compression` gives a file's text, `records` cuts that into fields, and `convert` turns a field into a value by the rules
-//! of `value` and `nulls`. `plain` cuts many records at once where they have nothing unusual in them.
+//! of `notation`, `value` and `nulls`. `plain` cuts many records at once where they have nothing unusual in them.
 //! `survey` finds the dialect with `preface`, `delimiter` and `headers`, and the types from a `sample`. `read` streams
 //! one split, from the record that `boundary` finds, and `doubts` stops it at a row that may be something else.
 
@@ -16,6 +16,7 @@ mod doubts;
 mod floats;
 pub mod headers;
 mod line;
+pub mod notation;
 pub mod nulls;
 mod plain;
 mod preface;

@@ -3,6 +3,7 @@
 use phantom_format::columns::{Kind, time};
 
 use super::floats::Floats;
+use super::notation::Notation;
 use super::nulls::spells_null;
 use super::records::excerpt;
 use super::value::{
@@ -22,6 +23,10 @@ pub struct Sample {
     pub has_word: bool,
     /// The first that was not a number.
     pub stray: Option<String>,
+    /// How many were dates or times.
+    times: u64,
+    /// The first that was neither a number nor one of those.
+    not_time: Option<Box<str>>,
     /// The first word that would be NULL outside a column of text.
     pub spelled_null: Option<String>,
     /// Whether one was a number that would not survive as one, such as `007`.
@@ -39,12 +44,14 @@ pub struct Sample {
 
 impl Sample {
     /// Adds a field that is not known to be NULL.
-    pub fn add(&mut self, text: &[u8]) {
+    pub fn add(&mut self, field: &[u8], notation: Notation) {
+        let plain = notation.plain(field);
+        let text = plain.as_deref().unwrap_or(field);
         if spells_null(text) {
             self.spelled_null.get_or_insert_with(|| excerpt(text));
             return;
         }
-        let mut kind = narrowest_kind(text);
+        let mut kind = plain.as_deref().map_or(Kind::Text, narrowest_kind);
         if matches!(kind, Kind::Int | Kind::Float) {
             let is_integer = kind == Kind::Int || is_whole(text);
             self.numbers += 1;
@@ -65,6 +72,11 @@ impl Sample {
             self.has_word = self.has_word || !is_formatted_number(text);
             self.floats.add_word(text);
             self.stray.get_or_insert_with(|| excerpt(text));
+            if matches!(kind, Kind::Date | Kind::Timestamp) {
+                self.times += 1;
+            } else {
+                self.not_time.get_or_insert_with(|| excerpt(text).into());
+            }
         }
         self.widen(Some(kind));
     }
@@ -79,10 +91,23 @@ impl Sample {
         self.numbers > 0 && self.numbers >= self.others
     }
 
+    /// If most fields are numbers or times, which of the two, and the first field that is not.
+    pub fn odd_field(&self) -> Option<(&'static str, &str)> {
+        if self.is_mostly_numbers() && !self.has_code {
+            Some(("numbers", self.stray.as_deref()?))
+        } else if self.times > 0 && 2 * self.times >= self.numbers + self.others {
+            Some(("times", self.not_time.as_deref()?))
+        } else {
+            None
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.widen(other.kind);
         self.numbers += other.numbers;
         self.others += other.others;
+        self.times += other.times;
+        self.not_time = self.not_time.take().or_else(|| other.not_time.clone());
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         self.spelled_null = self.spelled_null.take().or_else(|| other.spelled_null.clone());
         self.floats.merge(&other.floats);

@@ -8,6 +8,7 @@ use phantom_store::file::File;
 use super::compression::Compression;
 use super::headers::{self, Header};
 use super::line::{Line, Shape};
+use super::notation::Notation;
 use super::nulls::Nulls;
 use super::preface::{self, Preface};
 use super::records::{Cell, Records, comment_or_row};
@@ -49,7 +50,7 @@ pub fn survey(
         comment: marks.comment.unwrap_or(Some(b'#')),
         is_comment_given: marks.comment.is_some(),
     };
-    let mut surveyor = Surveyor { file, reading, sample_bytes, weight, syntax };
+    let mut surveyor = Surveyor { file, reading, sample_bytes, weight, syntax, notations: Vec::new() };
     let mut records = surveyor.open(0)?;
     let preface = preface::read(&mut records, file, reading)?;
     surveyor.syntax = records.syntax;
@@ -62,7 +63,16 @@ pub fn survey(
         surveyor.syntax.escape = Some(Escape { byte: b'\\', is_only_in_quotes: true });
         samples = surveyor.sample(start)?;
     }
-    samples.map(|samples| surveyor.conclude(samples, &preface)).transpose()
+    let survey = samples.map(|samples| surveyor.conclude(samples, &preface)).transpose()?;
+    let notation = reading.text.notation;
+    let Some(Survey { columns, .. }) = survey.as_ref().filter(|_| !notation.is_plain()) else {
+        return Ok(survey);
+    };
+    // Ids are read as they stand, and only now is it known where they are.
+    let is_id = |column: &Found| reading.ids.iter().any(|id| id.name == column.name);
+    surveyor.notations =
+        columns.iter().map(|it| if is_id(it) { Notation::default() } else { notation }).collect();
+    surveyor.sample(start)?.map(|samples| surveyor.conclude(samples, &preface)).transpose()
 }
 
 /// Gives all of a table's files what some of them show of how their writer uses quotes.
@@ -87,6 +97,8 @@ struct Surveyor<'a> {
     sample_bytes: u64,
     weight: &'a Weight,
     syntax: Syntax,
+    /// That of each column. If there are none, all are plain.
+    notations: Vec<Notation>,
 }
 
 impl<'a> Surveyor<'a> {
@@ -144,6 +156,7 @@ impl<'a> Surveyor<'a> {
             ));
         }
         let mut sampler = Sampler::new(&records, self.reading);
+        sampler.notations.iter_mut().zip(&self.notations).for_each(|(own, given)| *own = *given);
         let is_whole = self.syntax.compression.is_some() || file.len <= sample_bytes;
         let places = if is_whole { 1 } else { PLACES_SAMPLED };
         sampler.read(&mut records, sample_bytes / places, false);
@@ -184,9 +197,11 @@ impl<'a> Surveyor<'a> {
         let is_first_a_row = !matches!(header, Header::FirstLine);
         if is_first_a_row {
             let fields = first.fields.iter().zip(first.are_null).zip(&mut sampler.columns);
-            fields
-                .filter(|((_, is_null), _)| !is_null)
-                .for_each(|((text, _), column)| column.add(text.as_bytes()));
+            for (((text, is_null), column), &notation) in fields.zip(&sampler.notations) {
+                if !is_null {
+                    column.add(text.as_bytes(), notation);
+                }
+            }
             sampler.rows += 1;
             sampler.bytes += first.end - first.start;
         }
@@ -252,6 +267,7 @@ struct Sampler<'a> {
     is_first_numeric: bool,
     nulls: Nulls<'a>,
     columns: Vec<Sample>,
+    notations: Vec<Notation>,
     rows: u64,
     bytes: u64,
     /// Whether a record went on past the end of a line. If so, the file cannot be cut into splits at line breaks.
@@ -281,6 +297,7 @@ impl<'a> Sampler<'a> {
             is_first_numeric: records.cells().any(|cell| value::is_number(cell.text)),
             nulls,
             columns: vec![Sample::default(); records.len()],
+            notations: vec![Notation::default(); records.len()],
             rows: 0,
             bytes: 0,
             saw_open_quote: records.last_line > records.start,
@@ -347,12 +364,12 @@ impl<'a> Sampler<'a> {
                 true => doubts::row_in_quotes(records, &Shape { width, integers: Vec::new() }).is_none(),
                 false => records.cells().any(has_delimiter),
             };
-        for (column, cell) in self.columns.iter_mut().zip(records.cells()) {
+        for ((column, cell), &notation) in self.columns.iter_mut().zip(records.cells()).zip(&self.notations) {
             let is_null = self.nulls.has(cell);
             self.saw_bare_field |= !cell.quoted;
             self.saw_bare_null |= !cell.quoted && (is_null || cell.text == b"NA");
             if !is_null {
-                column.add(cell.text);
+                column.add(cell.text, notation);
             }
         }
     }

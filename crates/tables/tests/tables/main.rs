@@ -11,6 +11,7 @@ mod forged_errors;
 mod globs;
 mod guesses;
 mod links;
+mod notations;
 mod nulls;
 mod numbers;
 mod parquet;
@@ -19,6 +20,7 @@ mod partitions;
 mod proofs;
 mod runs;
 mod samples;
+mod side_files;
 mod specs;
 mod versions;
 mod writers;
@@ -59,7 +61,7 @@ fn told(mut input: Input, flags: &str) -> Input {
     for flag in flags.split(' ').filter(|flag| !flag.is_empty()) {
         let (name, value) = flag.split_once('=').unwrap_or((flag, ""));
         let given = Some(value.to_owned());
-        let TextOptions { header, delimiter, comment, quote, escape, nulls } = &mut input.text;
+        let TextOptions { header, delimiter, comment, quote, escape, nulls, notation } = &mut input.text;
         match name {
             "--header" | "--no-header" => *header = Some(name == "--header"),
             "--delimiter" => *delimiter = given,
@@ -67,6 +69,8 @@ fn told(mut input: Input, flags: &str) -> Input {
             "--quote" => *quote = given,
             "--escape" => *escape = given,
             "--null" => nulls.extend(given),
+            "--decimal-comma" => notation.decimal_comma = true,
+            "--date-order" => notation.date_order = Some(value.parse().unwrap()),
             "--src" => input.src = given,
             "--dst" => input.dst = given,
             "--string-ids" => input.string_ids = true,
