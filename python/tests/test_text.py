@@ -33,6 +33,17 @@ def test_text_that_is_in_doubt_is_refused_until_an_argument_settles_it(
     assert cluster.load(name, path, edge_where="dst IS NOT NULL", **options).vertices == vertices
 
 
+def test_decimal_commas_and_dates_with_the_day_first_are_read_when_arguments_say_so(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    path = tmp_path / "edges.csv"
+    path.write_text("src;dst;amount;day\n1;2;1.250,5;01.02.2026\n3;4;7;01.02.2026\n5;6;2.000;02.01.2026\n")
+    where = "amount > 1250.25 AND day = DATE '2026-02-01'"
+    with pytest.raises(phantom.PhantomError, match="decimal_comma=True"):
+        cluster.load(name, path, edge_columns="amount")
+    assert cluster.load(name, path, edge_where=where, decimal_comma=True, date_order="dmy").vertices == 2
+
+
 def test_a_graph_without_edges_or_with_vertices_apart_must_be_asked_for(
     cluster: phantom.Cluster, name: str
 ) -> None:
