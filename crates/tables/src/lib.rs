@@ -39,6 +39,7 @@ mod places;
 mod plan;
 mod proof;
 mod schema;
+mod side_files;
 mod spec;
 mod split;
 mod survey;
@@ -55,6 +56,7 @@ pub use self::parquet::{
     ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, is_damaged, result_label,
 };
 pub use checks::{Check, Checks};
+pub use csv::notation::{DateOrder, Notation};
 pub use extents::Extents;
 pub use globs::fixed_part;
 pub use identity::Identity;

@@ -136,6 +136,7 @@ impl Table {
             ids,
             edge_rows,
             nulls,
+            notation,
             has_seen_escapes,
             doubts_points,
             partitions,
@@ -147,16 +148,8 @@ impl Table {
             shape,
         } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
-        Identity::of(&(
-            kept,
-            edge_rows,
-            nulls,
-            is_escape_given,
-            has_seen_escapes,
-            doubts_points,
-            partitions,
-            shape,
-        ))
+        let escapes = (is_escape_given, has_seen_escapes);
+        Identity::of(&(kept, edge_rows, nulls, notation, escapes, doubts_points, partitions, shape))
     }
 
     fn how_read<'a>(&self, fields: impl Iterator<Item = &'a Field>) -> Vec<(&'a Field, bool)> {

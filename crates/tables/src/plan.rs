@@ -14,7 +14,7 @@ use crate::schema::{self, Properties};
 use crate::spec::Shape;
 use crate::split::{Format, Table};
 use crate::survey::Survey;
-use crate::{Checks, ColumnPlaces, Error, Input, Join, Places, Plan, Split, finds};
+use crate::{Checks, ColumnPlaces, Error, Input, Join, Places, Plan, Split, ambiguities, finds};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -43,6 +43,9 @@ impl Input {
         let (edges, vertices) = all.split_at(edge_tables);
         let (edge_fields, of_edges) = schema::of_edges(self, edges, &id_readings)?;
         let (fields, of_vertices) = schema::of_vertices(self, vertices, &mut warnings)?;
+        for (tables, fields) in [(edges, &edge_fields), (vertices, &fields)] {
+            warnings.extend(ambiguities::odd_fields(self, tables.iter().flat_map(Findings::offered), fields));
+        }
         let mut plan = Plan {
             ids,
             join: Join::of(&fields, &of_vertices),
@@ -116,6 +119,7 @@ impl Input {
             is_escape_given: self.text.escape.is_some(),
             has_seen_escapes: findings.has_seen_escapes,
             nulls: self.text.nulls.clone(),
+            notation: self.text.notation,
             doubts_points: ids.iter().filter(|id| id.doubts_points).map(name).collect(),
             partitions: findings.partitions.folders.clone(),
             partly_in_folders: findings.remarks.partly_in_folders.clone(),
