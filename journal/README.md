@@ -30,6 +30,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Components and core numbers in few supersteps](components-and-cores.md), and [core numbers again](core-numbers.md)
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
+- [Functions, CASE and times in expressions](functions-and-times.md)
+- [Exact sums, and what else a value may be](exact-sums.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
 - [Triangles, distances and strong components, against GBBS](triangles-and-distances.md)
 - [Weights and times beside the lists](edge-values.md), and [cycles in time order](timed-cycles.md)
@@ -47,6 +49,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 **Data**
 - [Reading input, and filters](input.md)
 - [A load never guesses](no-guesses.md)
+- [Named zones, national notations and warehouses' side files](national-notations.md)
 - [Reading text many rows at a time](reading-text.md)
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), [columns that no job names](wide-tables.md), and [the lake](the-lake.md)
@@ -84,8 +87,12 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A compressed layout](compressed-layout.md)
 - [Slow or dead, and what a lost machine costs](slow-or-dead.md)
 - [Finding a machine that limps](slow-machines.md)
+- [A node has one standing](standings.md)
+- [How long work waits for a slow or silent machine](patience.md)
+- [Work gets turns in a rolling restart](rolling-restarts.md)
 - [Simulation and fuzzing](simulation.md)
 - [The tests side by side](quicker-tests.md)
+- [Real cores for timed tests](real-cores-for-tests.md)
 - [Fault tests that changed with the designs](changed-fault-tests.md)
 - [The audit](audit.md)
 - [An audit without excuses](audit-without-excuses.md)
@@ -133,6 +140,35 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Known faults that have no test](untested-faults.md)
 - [The work towards 0.2 that was not released](unreleased-work.md)
 - [When a slow node is worth shunning](price-of-shunning.md)
+
+**Mended or settled since 32410fc1**
+- [`min(other.id)` named another account](bugs/aggregate-rounds-ids.md)
+- [A batch fails if both the leader and the `load` command are gone](bugs/batch-fails-when-load-client-is-gone.md)
+- [A blank disk completed the vote for an old catalogue](bugs/blank-disk-completes-the-vote.md)
+- [The chart's etcd never formed after a failed installation](bugs/chart-etcd-never-forms.md)
+- [A broken link opens the closed files beside it](bugs/closed-file-opens-beside-broken-link.md)
+- [Sums of money missed exact thresholds](bugs/decimal-sums-miss-thresholds.md)
+- [A default profile with a role acted as the machine](bugs/default-profile-acts-as-machine.md)
+- [An early `accept-loss` did nothing, and exited with 0](bugs/early-accept-loss-never-acts.md)
+- [Whoever can write in an export root can take another's folder](bugs/export-folder-can-be-taken.md)
+- [An older job fills a folder that a failed download has left empty](bugs/failed-download-leaves-no-note.md)
+- [A row's first value loses a leading U+FEFF](bugs/first-value-loses-byte-order-mark.md)
+- [With every disk full, a confirmed write had no tail](bugs/full-disks-write-has-no-tail.md)
+- [`leiden` fell below Louvain on graphs of a few large groups](bugs/leiden-below-louvain-on-few-large-groups.md)
+- [A user can load a closed column from a load root](bugs/load-root-opens-closed-columns.md)
+- [A lost catalogue failed the commands under way, on any cluster older than 20 minutes](bugs/lost-catalogue-fails-older-cluster.md)
+- [A file is ruled out by its folder, though its own column would pass](bugs/own-column-pruned-by-folder.md)
+- [The files of a removed snapshot are open again](bugs/removed-snapshot-opens-closed-file.md)
+- [A repeated download keeps a file that has been damaged](bugs/repeated-download-keeps-damaged-file.md)
+- [A repeated `load` succeeded on a lost snapshot, or left the batch of a reload waiting](bugs/repeated-load-and-lost-snapshot.md)
+- [A coordinator that has been replaced still answers from its old catalogue](bugs/replaced-coordinator-still-answers.md)
+- [A restore forgot which nodes had been drained, or had returned](bugs/restore-brings-drained-nodes-back.md)
+- [No standby takes the lead over a slow link to etcd](bugs/slow-etcd-link-leaves-no-leader.md)
+- [A spoilt copy cost the earlier table](bugs/spoilt-copy-loses-earlier-table.md)
+- [A versioned bucket keeps each export three times, and `_SUCCESS` is made twice](bugs/versioned-bucket-keeps-hidden-files.md)
+- [Two old disks can hide a write that the store has forgotten](bugs/voters-beyond-assumptions.md)
+- [Ordinary exports of warehouses loaded as another graph](bugs/warehouse-exports-load-as-another-graph.md)
+- [A cut between two large racks stops all work for minutes](bugs/wide-cut-found-slowly.md)
 
 **Mended by 2c3c7b0a**
 - [A mount that hung on nodes held up loads and exports for minutes](bugs/hung-mount-costs-minutes.md)
