@@ -67,6 +67,7 @@ mod running;
 mod scan;
 mod session;
 mod shuffle;
+mod silences;
 mod split_writer;
 mod sum;
 mod topology;
