@@ -142,7 +142,6 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [When a slow node is worth shunning](price-of-shunning.md)
 
 **Mended or settled since 32410fc1**
-- [`min(other.id)` named another account](bugs/aggregate-rounds-ids.md)
 - [A batch fails if both the leader and the `load` command are gone](bugs/batch-fails-when-load-client-is-gone.md)
 - [A blank disk completed the vote for an old catalogue](bugs/blank-disk-completes-the-vote.md)
 - [The chart's etcd never formed after a failed installation](bugs/chart-etcd-never-forms.md)

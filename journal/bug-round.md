@@ -1,6 +1,6 @@
 # The bugs found since 2c3c7b0a
 
-Each bug's record has its cause, its test and what its fix cost. [The check of the changed tests](changed-fault-tests.md#since-2c3c7b0a) says which of those are looser than they were.
+The states below are those of build 32410fc1. Each bug's record has today's, with its cause, its test and what its fix cost. [The check of the changed tests](changed-fault-tests.md#since-2c3c7b0a) says which of those are looser than they were.
 
 ## What the fixes cost a night
 
