@@ -228,7 +228,8 @@ impl Records {
 
     pub fn cell(&self, position: usize) -> Cell<'_> {
         let (range, quoted) = self.cells[position].clone();
-        Cell { text: &self.text[range], quoted }
+        let text = &self.text[range];
+        Cell { text: if quoted { text } else { without_mark(text) }, quoted }
     }
 
     pub fn cells(&self) -> impl DoubleEndedIterator<Item = Cell<'_>> {
@@ -282,8 +283,7 @@ impl Records {
                 self.read_line()?;
             }
         }
-        let end = from + self.text[from..written].trim_ascii_end().len();
-        self.cells.push((end - without_mark(&self.text[from..end]).len()..end, false));
+        self.cells.push((from..from + self.text[from..written].trim_ascii_end().len(), false));
         Ok(read)
     }
 

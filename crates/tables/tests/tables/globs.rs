@@ -25,7 +25,7 @@ fn a_glob_matches_files_and_folders_and_no_file_is_read_twice() {
         ("t/feb/a.csv", b"src,dst\n3,0"),
         ("t/feb/deep/a.csv", b"src,dst\n4,0"),
         ("t/top.csv", b"src,dst\n5,0"),
-        ("t/_hidden/a.csv", b"src,dst\n6,0"),
+        ("t/_checkpoints/a.csv", b"src,dst\n6,0"),
         ("t/.a.csv", b"src,dst\n7,0"),
         ("t/jan/_SUCCESS", b""),
         ("t/empty/_SUCCESS", b""),
@@ -41,7 +41,7 @@ fn a_glob_matches_files_and_folders_and_no_file_is_read_twice() {
         (&["t/j?n/[b-z].csv"], "2"),
         (&["t/{jan,top.csv,march}"], "125"),
         (&["t/f*", "t/*/a.csv", "t/jan/a.csv"], "134"),
-        (&["*/_hidden/*.csv"], "6"),
+        (&["*/_checkpoints/*.csv"], "6"),
     ] {
         assert_eq!(sources(&input(&files, globs)), expected, "{globs:?}");
     }

@@ -151,7 +151,7 @@ fn a_decimal_of_any_width_is_the_float_that_its_digits_spell() {
         table::<FixedLenByteArrayType>("fixed_len_byte_array(32) x (DECIMAL(76,0))", &[value], false)
     };
     assert_holds(&wide(i256::from_i128(i64::MIN.into())).input(), [i64::MIN]);
-    assert_refused(&wide(i256::from_parts(5, 1)).input(), "not an int64");
+    assert_holds(&wide(i256::from_parts(5, 1)).input(), [format!("{:?}", 2f64.powi(128))]);
 }
 
 #[test]

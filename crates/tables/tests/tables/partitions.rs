@@ -86,10 +86,11 @@ fn a_column_of_the_file_itself_goes_before_its_folders() {
     let files = Files::new(&[
         ("e/day=1/a.csv", b"src,dst,day\n1,0,2\n2,0,"),
         ("e/day=2/a.csv", b"src,dst,day\n3,0,1\n4,0,2"),
-        ("e/day=2/b.csv", b"src,dst\n5,0"),
     ]);
-    assert_eq!(rows(&filtered(&files, "day = 2")).unwrap(), ["1 0", "4 0", "5 0"]);
+    assert_eq!(rows(&filtered(&files, "day = 2")).unwrap(), ["1 0", "4 0"]);
     assert_eq!(rows(&filtered(&files, "day IS NULL")).unwrap(), ["2 0"]);
+    std::fs::write(files.path("e/day=2/b.csv"), "src,dst\n5,0").unwrap();
+    assert_refused(&filtered(&files, "day = 2"), "disagrees with its folder");
 }
 
 #[test]
@@ -152,8 +153,10 @@ fn a_header_counts_though_its_file_is_ruled_out() {
 
 #[test]
 fn a_partition_is_not_hidden_by_an_underscore() {
-    let files = Files::new(&[("e/a.csv", b"1,0"), ("e/_batch=7/a.csv", b"2,0"), ("e/_old/a.csv", b"3,0")]);
+    let files = Files::new(&[("e/a.csv", b"1,0"), ("e/_batch=7/a.csv", b"2,0"), ("e/.old/a.csv", b"3,0")]);
     assert_eq!(rows(&files.input()).unwrap(), ["2 0", "1 0"]);
+    std::fs::rename(files.path("e/.old"), files.path("e/_old")).unwrap();
+    assert_refused(&files.input(), "_old/a.csv: it has rows like its table's");
 }
 
 #[test]
