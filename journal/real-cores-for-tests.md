@@ -36,4 +36,5 @@ A wide stage could also be passed by narrower ones until the end. The widest now
 |---|---|---|
 | `test_up_loses_port_race` | It polled for `cluster.json` and tried to take the port first, five times | `strace` stops `up` as that file is renamed into place, so the port is always taken in time |
 | `test_growing_table_fails_waiting_batch` | If the load ended before the leader was killed, the test passed and had asked nothing | One of the two nodes is stopped until the leader is dead |
+| `a_command_that_is_killed_leaves_the_earlier_table…` | It killed `submit` once the folder was empty, which is before the batch is sent, and then cancelled a job that did not exist | It waits for the job, and requires the folder to be empty by then |
 | `test_load_outlives_leader` | The leader must be stopped before a load of 150 MB ends, and it polls each millisecond | Unchanged. Holding one of its three nodes made the leader restart the load without that one, so the file was read 2.09 times for another reason than the test's |

@@ -88,11 +88,12 @@ fn a_command_that_is_killed_leaves_the_earlier_table_neither_lost_nor_under_the_
     let copy = fs::read(folder.join("result.parquet"))?;
     let endless = json!({"name": "near", "algorithm": "pagerank", "iterations": 1u64 << 40});
     let mut waiting = fixture.submit("monday", &[endless])?.path("--out", fixture.path("out")).spawn()?;
-    let emptied =
-        eventually(|| names(&folder).is_empty().then_some(()).context("the folder is not empty yet"));
+    let accepted = fixture.await_job("near", |job| job.state != "done");
     waiting.kill()?;
     waiting.wait()?;
-    emptied?;
+    accepted?;
+    // The table went aside before the batch was sent.
+    assert!(names(&folder).is_empty());
     assert_eq!(fs::read(fixture.path("out/.earlier-near/result.parquet.phantom-aside"))?, copy);
     // DuckDB's `out/*/*.parquet` would match a file in a hidden folder too.
     assert_eq!(names(&fixture.path("out/.earlier-near")), ["_SUCCESS", "result.parquet.phantom-aside"]);

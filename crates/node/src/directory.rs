@@ -135,7 +135,7 @@ async fn name(
     let bulk = &[Bytes::from(encode_keys(&wanted))];
     let ask = |holder, routes| async move {
         let request = NameKeys { snapshot: shard.snapshot.clone(), routes, allowance };
-        let ((), answer) = holders::call_patiently(shard.node, &holder, &request, bulk).await?;
+        let ((), answer) = holders::call(&shard.node.client.patient(), &holder, &request, bulk).await?;
         answer.as_chunks().0.iter().map(|[keys, ids]| decode(keys, ids)).collect()
     };
     let mut named = ask_holders(directory.to_vec(), Some(HEAD_START), ask).await?;

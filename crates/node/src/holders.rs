@@ -77,33 +77,8 @@ where
     stream::iter(by_source).map(ask_one).buffer_unordered(ASKED_AT_ONCE).try_concat().boxed()
 }
 
-/// Sends one request to a holder, and returns its answer with the bulk that came beside it.
+/// Sends one request to a holder, and returns its answer with the bulk that came beside it. A run's `client` is [patient](Client::patient).
 pub async fn call<R, T>(
-    node: &Context,
-    holder: &Address,
-    request: &R,
-    bulk: &[Bytes],
-) -> Result<(T, Vec<Bytes>), Fault>
-where
-    R: Request<Response = Result<T, Fault>>,
-{
-    call_with(&node.client, holder, request, bulk).await
-}
-
-/// The same for a run, which [waits for a silent holder](Client::patient).
-pub async fn call_patiently<R, T>(
-    node: &Context,
-    holder: &Address,
-    request: &R,
-    bulk: &[Bytes],
-) -> Result<(T, Vec<Bytes>), Fault>
-where
-    R: Request<Response = Result<T, Fault>>,
-{
-    call_with(&node.client.patient(), holder, request, bulk).await
-}
-
-async fn call_with<R, T>(
     client: &Client,
     holder: &Address,
     request: &R,

@@ -146,7 +146,7 @@ impl Question {
         routes: Vec<Route>,
     ) -> Result<Vec<(u32, Answer)>, Fault> {
         let lookup = Lookup { question: self.clone(), routes: routes.clone() };
-        let (packed, bulk) = holders::call_patiently(node, &source, &lookup, &[]).await?;
+        let (packed, bulk) = holders::call(&node.client.patient(), &source, &lookup, &[]).await?;
         let mut packed = packed.into_iter();
         let mut bulk = bulk.into_iter();
         let mut answers = Vec::new();

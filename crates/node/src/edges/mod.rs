@@ -104,7 +104,7 @@ async fn gather(node: Arc<Context>, request: PickEdges, _: Vec<Bytes>) -> Result
     let node = &*node;
     let locate = |holder, routes| async move {
         let request = LocateIds { snapshot: query.snapshot.clone(), ids: ids.clone(), routes };
-        Ok(holders::call(node, &holder, &request, &[]).await?.0)
+        Ok(holders::call(&node.client, &holder, &request, &[]).await?.0)
     };
     let places = Places::from_iter(ask_holders(query.routes.clone(), Some(HEAD_START), locate).await?);
     let counts = scan(node, query, &places, places.keys().map(|&shard| (shard, None)).collect()).await?;
@@ -163,7 +163,7 @@ async fn scan(
     let ask = |holder, routes: Vec<Route>| async move {
         let shards = Vec::from_iter(routes.iter().map(|route| (route.shard, pages[&route.shard].clone())));
         let request = ScanEdges { query: query.clone(), places: places.clone(), shards };
-        let (counts, bulk) = holders::call(node, &holder, &request, &[]).await?;
+        let (counts, bulk) = holders::call(&node.client, &holder, &request, &[]).await?;
         let mut columns = bulk.iter().map(|bytes| Column::decode(bytes).map_err(|_| malformed()));
         let answer = |((shard, page), count): ((u32, Option<Page>), u64)| {
             let sent = page.map_or(0, |_| query.columns.len());

@@ -163,7 +163,7 @@ impl Supplier {
         let ask = |holder: Address| async move {
             match holder == *own {
                 true => pull.answer(node).await,
-                false => holders::call_patiently(node, &holder, pull, &[]).await,
+                false => holders::call(&node.client.patient(), &holder, pull, &[]).await,
             }
         };
         loop {

@@ -53,7 +53,7 @@ impl Request for FindRows {
 pub async fn find(node: &Context, request: &PickRows, search: Search) -> Result<Vec<Found>, Fault> {
     let ask = |holder, routes| {
         let request = FindRows { result: request.result.clone(), search: search.clone(), routes };
-        async move { Ok(holders::call(node, &holder, &request, &[]).await?.0) }
+        async move { Ok(holders::call(&node.client, &holder, &request, &[]).await?.0) }
     };
     ask_holders(request.routes.clone(), Some(HEAD_START), ask).await
 }

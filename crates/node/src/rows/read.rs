@@ -72,7 +72,7 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
             if is_known_to_fit { MAX_ROWS_BYTES } else { MAX_ROWS_BYTES * count / rows.len().max(1) };
         let request = ReadRows { result: request.result.clone(), shards, most_bytes };
         async move {
-            match holders::call(node, &holder, &request, &[]).await? {
+            match holders::call(&node.client, &holder, &request, &[]).await? {
                 (Reply::Measured(bytes), _) => Ok(vec![Gathered::Withheld(routes, bytes)]),
                 (Reply::Sent(meanings), bulk) => {
                     let shards = routes.iter().zip(bulk.chunks(meanings.len()));
