@@ -322,3 +322,30 @@ Each asserts something. No expected failure would be satisfied by a broken set-u
 
 Since that check, the reference and the engine keep the spaces of plain ids, with a test against stated answers. The repeated rerun looks for its refusal's words, the restore by root needs root,
 and the default quota is among the known issues. `degree`'s refusal is among [the untested faults](untested-faults.md#input). The rest stands.
+
+## Since 32410fc1
+
+An independent reader compared the changed tests at 30ad99e2.
+
+### Looser
+
+| test | how | what became of it |
+|---|---|---|
+| `slow::a_machine_that_stays_slow…` | Its limits were raised from 415, 540 and 866 s to 433, 550 and 876 s, once only because it had failed | They are now 428, 545 and 871 s, for times of 427, 544 and 869 s. The old ones held the old rule, which shunned young work at once and put no price on a layout. Nobody else has checked the new ones |
+| `slow::a_long_load_and_a_long_pass…` | The node is shunned between 590 and 615 s, not between 565 and 590 s | It follows the same price, in a window as wide |
+| `real_nights::…a_slow_machine_and_a_lost_one…` | It looks at second 184, not 160 | A silent machine is waited for 32 s, not 8. Its limit on idle time is unchanged |
+| The simulation's storms | Once a disk is blank or old, an operator gives `accept-loss` whenever the leader names blank disks, at any size of cluster | **Open.** It should answer only where that machine has half of the votes, as in `embedded.rs`. The check for losses is as before |
+| `faulty_night`'s rolling restart | It ended in silence if the night ended first | It restarts every machine, and the answers are checked afterwards. That form has not been run |
+| `rule.rs`, an older job in an emptied folder | The expected failure was removed | The manual now says that the command means this. Nothing was mended |
+| The planted mark | It was replaced for S3 only | On a disk, a mark by Phantom's own account is the documented way to share |
+
+### As strict, or stricter
+
+The plan's size, the port race, the growing table, the two tests of quarantine, and the repeated download.
+
+### Not checked by anyone else
+
+- `a_command_that_is_killed_leaves_the_earlier_table…` waits for its job.
+- The readers' tests of `_` folders, own columns, wide decimals and byte order marks expect the new rules.
+- Two tests in `tests/api/grants.rs` gave way to refusals in `test_load_root_opens_closed_columns.py`.
+- `setbacks::false_alarms_between_several_pairs…` gave way to `patience::each_false_alarm_at_least_doubles_the_patience`.

@@ -52,3 +52,11 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## The tests
 
 - [The audit of attacks once failed after 8 s](bugs/audit-fails-as-it-starts.md), and its output was lost.
+
+## Seen since 32410fc1
+
+- `summary` refuses a decimal in `by` as "a float".
+- `sum(a * 1.50)` has one place fewer than in DuckDB, with the same value. `stddev` of values near the largest float is NaN.
+- Two live clones of one coordinator can stop the survivor with "gone back", as in two of four runs. Nothing was lost.
+- Sums, `min` and `max` of decimals of over 38 digits fail. A type error between aggregates, such as `max(ts) * 2`, fails when the job runs, not at `submit`.
+- A versioned bucket keeps the copies of tables that were set aside, as older versions.

@@ -82,9 +82,8 @@ def restart_in_turn(night: Night, pauses: float) -> None:
     names = [HEAD, *night.fleet.machines()]
     night.sleep(night.healthy["seconds"] * (1 - pauses) / 2)
     for name in names:
-        # The jobs get turns during the restart, and may end before it does.
-        if night.is_over.wait(night.healthy["seconds"] * pauses / len(names)):
-            return
+        # The jobs may end before the restart does. Their answers are checked after it.
+        night.is_over.wait(night.healthy["seconds"] * pauses / len(names))
         night.fleet.restart(name, signal.SIGTERM)
         night.fleet.await_return(name)
 

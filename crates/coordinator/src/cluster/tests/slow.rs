@@ -336,7 +336,7 @@ fn work_ends_although_a_machine_all_but_stops_whenever_it_is_nearly_done() {
 fn a_machine_that_stays_slow_costs_little_more_than_twice_what_shunning_it_at_once_would() {
     for (is_a_load, slow_from) in [(true, 10), (true, 200), (false, 10), (false, 60)] {
         let weather = |second, cores: &mut [usize]| cores[5] = if second < slow_from { 8 } else { 1 };
-        let limit = 400 + slow_from * 7 / 3 + 10;
+        let limit = 400 + slow_from * 7 / 3 + 5;
         assert!(seconds_to_end(is_a_load, 8 * 400, limit, weather) < limit, "{slow_from}");
     }
 }
