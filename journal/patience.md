@@ -45,3 +45,15 @@ A load's progress stood still for 21 s at any size, so a timer was suspected. Th
 barriers whatever the size, each waits for whichever machine is stopped, and it reported nothing between 50 and 60%. On 16 nodes at
 1.6e6 edges the search took 5.2 s of a load of 7.4 s. It now reports each round and level. **The load is no quicker for that.** That needs fewer
 barriers in the search.
+
+## The night under stolen time
+
+`python3 -m benchmarks.faulty_night stolen --nodes 30 --threads 1 --groups 1 --edges 1.2e8 --memory 280MiB`, three times for each build in turn, on an idle machine of 32 cores. Every answer was verified.
+
+| build | healthy night, s | with stolen time, s | ratio | longest stall of the load, s |
+|---|---|---|---|---|
+| 32410fc1 | 25.5, 26.4, 25.5 | 111.2, 109.0, 109.2 | 4.13 to 4.36 | 21.3 to 21.9 |
+| 9782c814 | 26.9, 25.2, 26.1 | 108.4, 108.7, 108.6 | 4.03 to 4.31 | 2.7 |
+
+**The aim of 3 times is missed, and patience gains nothing here.** Neither build began an epoch or shunned a node, so there was no reaction to save. The processor time is about that of a healthy night,
+which suggests that the time goes to waiting at barriers for whichever node is held up. The stall has gone only from the load's reported progress: the load takes 31 s in both builds.
