@@ -1,4 +1,4 @@
-# One image for nodes, coordinators and the command line:  docker build --tag phantom:0.1.0 .
+# One image for nodes, coordinators and the command line:  docker build --tag phantom:0.2.0 .
 FROM rust:1.95-bookworm AS build
 WORKDIR /source
 COPY . .

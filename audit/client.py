@@ -52,6 +52,12 @@ def until(what: str, attempt):
     return outcome
 
 
+def has_only_open_gauges(reply: bytes) -> bool:
+    """Whether it is what `/metrics` gives for any token, on a coordinator that cannot check one now."""
+    names = {line.partition(b" ")[0] for line in reply.splitlines() if not line.startswith(b"#")}
+    return names in ({b"phantom_leader"}, {b"phantom_leader", b"phantom_catalogue_waits"})
+
+
 def error_kind(reply) -> str | None:
     return reply["error"]["kind"] if isinstance(reply, dict) and "error" in reply else None
 
@@ -153,7 +159,8 @@ class Client:
         """Sends a request to each coordinator in turn, until one gives an answer other than "try again"."""
         for url in self.urls:
             status, reply = self.request(url, path, body, seconds=20, method=method)
-            if status not in (None, 429, 503):
+            is_unchecked = "Authorization" in self._headers and status == 200 and has_only_open_gauges(reply)
+            if status not in (None, 429, 503) and not is_unchecked:
                 return Answer(status, reply)
         return None
 

@@ -37,7 +37,7 @@ BATCHES = [*(QUESTIONS[first : first + 3] for first in range(0, len(QUESTIONS), 
 
 
 def ledger(binary: Path, folder: Path, seed: int) -> Dataset:
-    """It has too many accounts for `leiden` to copy its first level to every node."""
+    """It has too many accounts for `leiden` to count its first level as small."""
     model = f"--model payments --amounts --edges 150000 --vertex-count 30000 --seed {seed}".split()
     if not folder.exists():
         subprocess.run([binary, "generate", *model, "--out", folder], check=True, capture_output=True)

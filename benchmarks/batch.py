@@ -74,9 +74,10 @@ def measure(cluster, jobs_file, cores):
     peak = sum(map(peak_mebibytes, processes))
     report = cluster.run("report")
     cost = report.get("cost", report)
+    messages = cost.get("message_bytes", cost["bytes_sent"])
     return (
         f"{seconds:.2f} s, {cpu:.1f} core-s, {cpu / seconds / cores:.0%} busy, {peak:.0f} MiB, "
-        f"sent {cost['bytes_sent'] / 1e6:.0f} MB, wire {wire / 1e6:.0f} MB, {cost['supersteps']} steps"
+        f"sent {messages / 1e6:.0f} MB, wire {wire / 1e6:.0f} MB, {cost['supersteps']} steps"
     )
 
 

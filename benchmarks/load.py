@@ -5,6 +5,7 @@
 
 Each DATA has the folders edges/ and vertices/, or is MODEL:EDGES:PAD_BYTES for a graph that the cluster
 generates. A phase ends with a line of the first node's log.
+With --lose-at it is repeated, and a node is killed once those shares of its bytes have been sent.
 Its bytes are all that crossed the loopback interface meanwhile, so give this a network namespace:
 
     unshare --net sh -c 'ip link set lo up && benchmarks/load.py ...'
@@ -15,6 +16,7 @@ import bisect
 import json
 import os
 import re
+import signal
 import subprocess
 import tempfile
 import threading
@@ -72,7 +74,9 @@ def input_flags(data: str) -> list[str]:
     return [f"--model={model}", f"--edges={edges}", f"--pad-bytes={pad_bytes}"]
 
 
-def measure(options, binary, data, folder):
+def measure(options, binary, data, folder, lose_after=None):
+    """Returns the bytes that the load has sent. A node is killed once it has sent `lose_after`."""
+
     def run(*words):
         environment = {**os.environ, "PHANTOM_CLUSTER": folder, "PHANTOM_LOG": "debug"}
         command = [binary, *map(str, words), "--json"]
@@ -86,8 +90,12 @@ def measure(options, binary, data, folder):
         has_ended = threading.Event()
 
         def watch():
+            limit = lose_after
             while not has_ended.wait(SAMPLE_SECONDS):
                 samples.append(sample(processes))
+                if limit is not None and samples[-1][2] - samples[0][2] > limit:
+                    limit = None
+                    os.kill(int(processes.pop().name), signal.SIGKILL)
 
         watcher = threading.Thread(target=watch)
         watcher.start()
@@ -109,6 +117,7 @@ def measure(options, binary, data, folder):
             summary += f", {report['mirrors'] + report['phantoms']} message slots"
             summary += describe_balance(Path(folder, "logs"))
         print_row(f"{Path(binary).name} {Path(data).name}: {summary}", samples)
+        return samples[-1][2] - samples[0][2]
     finally:
         run("down", "--dir", folder)
 
@@ -122,13 +131,18 @@ def main():
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--threads", type=int, default=8)
     parser.add_argument("--memory")
+    parser.add_argument("--lose-at", type=float, nargs="+", default=[], metavar="SHARE")
     parser.add_argument("--repeats", type=int, default=1)
     parser.add_argument("--no-phases", dest="phases", action="store_false")
     options = parser.parse_args()
     for data in options.data:
         for binary in options.binary * options.repeats:
             with tempfile.TemporaryDirectory() as folder:
-                measure(options, binary, data, folder)
+                usual = measure(options, binary, data, folder)
+            for share in options.lose_at:
+                with tempfile.TemporaryDirectory() as folder:
+                    sent = measure(options, binary, data, folder, share * usual)
+                print(f"a loss at {share} makes the bytes {sent / usual:.2f} times as many", flush=True)
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@
     benchmarks/machines.py verify --data DIR --out DIR --binary PATH     # on every machine
     benchmarks/machines.py table OUT...                                   # all machines' --out folders
     benchmarks/machines.py large --help                                   # a night too large for files
+    benchmarks/machines.py phases OUT...                                  # where such a night's time went
 
 A night is BUILD:MODEL:EDGES, and then any of these, each after a colon:
 
@@ -30,6 +31,7 @@ import subprocess
 from pathlib import Path
 
 from real import large
+from real.large.phases import Phases
 from real.night import Night
 from real.roles import Machine
 from real.table import print_table
@@ -78,6 +80,10 @@ def arguments():
     tabulating = commands.add_parser("table")
     tabulating.set_defaults(command=lambda args: print_table(args.folders))
     tabulating.add_argument("folders", nargs="+", type=Path)
+
+    explaining = commands.add_parser("phases")
+    explaining.set_defaults(command=lambda args: Phases(args.folders).print())
+    explaining.add_argument("folders", nargs="+", type=Path)
     return parser.parse_args()
 
 

@@ -45,7 +45,8 @@ class Cluster:
         peak = sum(map(peak_mebibytes, processes))
         report = self.run("report")
         cost = report.get("cost", report)
-        return spent, cost["bytes_sent"] / 1e6, cost["supersteps"], report["passes"], peak
+        messages = cost.get("message_bytes", cost["bytes_sent"])
+        return spent, messages / 1e6, cost["supersteps"], report["passes"], peak
 
 
 def cpu_seconds(process):

@@ -14,6 +14,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Rounding ranks at random, and guessing them](random-rounding.md)
 - [Letting a third node add up an edge](third-node.md), which was counted and not built into the engine
 - [Betweenness: sixteen sources a round, along shortest paths only](shortest-paths.md), [a cheaper level](gathering-paths.md), and [what it keeps](room-for-paths.md)
+- [Betweenness in rounds of up to 64 sources](wide-rounds.md), [compact copies for PageRank's small lanes](compact-lanes.md), and [the batch's profile](batch-profile.md)
+- [Why a pass took so long to begin](beginning-a-pass.md), and [keeping its cores and links busy](busy-passes.md)
 - [Betweenness on machines: memory, bytes and waiting](paths-on-machines.md)
 - [Passes in scarce memory](scarce-memory.md): turns, and when a thin pass may start
 - [Programs for one job](one-job-programs.md): what the engine supplies, and what that cost
@@ -35,6 +37,8 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Leiden, with the same answer on any cluster](leiden.md)
 - [Triangles, distances and strong components, against GBBS](triangles-and-distances.md)
 - [Weights and times beside the lists](edge-values.md), and [cycles in time order](timed-cycles.md)
+- [Where the analysts' night goes, and what its jobs can share](sharing-the-rows.md), and [dropping isolated vertices](isolated-vertices.md)
+- [A result with a row for each payment](a-row-for-each-payment.md)
 - [Cycles from every vertex](cycles-from-every-vertex.md), and [aggregates in one sweep](one-sweep.md)
 - [Edge filters: derived layouts against masks](edge-filters.md)
 - [One search on one large node](lone-search.md)
@@ -54,12 +58,20 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Columns on Arrow, and what stayed hand-written](arrow-columns.md), and [Parquet inside the memory limit](parquet-memory.md)
 - [Edge columns, and one change of the stored format](stored-rows.md), [keeping a placement](kept-placement.md), [string ids](string-ids.md), [columns that no job names](wide-tables.md), and [the lake](the-lake.md)
 - [Carrying rows over from last night, and objects that snapshots share](carried-rows.md)
+- [A snapshot is a list of shared segments](segments.md), which took the place of carrying
+- [Searching only the busy vertices](following-the-busy.md), [ids by prefix](ids-by-prefix.md), and [a load that sends on all links at once](all-links-at-once.md)
+- [A question costs what it touches](small-questions.md): the index of ids, timelines and neighbourhoods
+- [Every vertex's origin, one length at a time](origins-by-length.md), which is built and not released
+- [Parents for `sssp`, and advice in place of five features](paths-and-advice.md)
+- [One account](one-account.md): `vertex`, the latest rows at a hub, the origin of a ring, and the account's page
+- [Google's and Azure's stores, and tables by name](other-clouds.md), and [ids of several columns](compound-ids.md)
 - [Which of an Iceberg table's files was committed](iceberg-commits.md)
 - [A load in fewer bytes, with smaller tasks](leaner-load.md)
 - [Loading](load.md), and [a load's memory](load-memory.md)
 - [A quicker load, and a batch that does not wait for it](load-beside-the-batch.md)
 - [The load on uneven machines, in little memory, and at the real size](load-on-uneven-machines.md)
 - [What a load needs at the real size](load-at-the-real-size.md)
+- [A load goes on from its stored ids](resuming-a-load.md), [spares a slow machine](round-a-slow-machine.md), and [gets round stalled threads](stalled-threads.md)
 - [More than 2³² edges on a node](many-edges.md)
 - [Blocks and outputs on disk](stored-formats.md), and [blobs in packs](storage.md)
 
@@ -79,9 +91,11 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Grants, and loads that can be repeated](grants.md)
 - [The coordinator as parts that own their state](parts-of-the-coordinator.md)
 - [Groups: moving the graph instead of the messages](groups.md)
+- [Small groups, and stolen time in the scheduler](small-groups.md)
 - [Dealing work by what the night measures](dealing.md), in place of the forecast
 - [One rule for turns](one-rule-for-turns.md): deadlines, one way to suspend and one budget, in place of a turn within a minute
 - [Planning a real night](planning-a-real-night.md), where memory is scarcer than cores or links
+- [The longest chain first](chains.md), what no order can gain, and the expected finish
 - [What holds a batch on real machines](batch-on-machines.md): six designs that gained nothing, and when single machines win
 - [Building a layout fast enough to do it every night](building-layouts.md)
 - [A compressed layout](compressed-layout.md)
@@ -89,11 +103,13 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Finding a machine that limps](slow-machines.md)
 - [A node has one standing](standings.md)
 - [How long work waits for a slow or silent machine](patience.md)
+- [A layout's seats outlive their machines](seats.md)
 - [Work gets turns in a rolling restart](rolling-restarts.md)
 - [Simulation and fuzzing](simulation.md)
 - [The tests side by side](quicker-tests.md)
 - [Real cores for timed tests](real-cores-for-tests.md)
 - [Fault tests that changed with the designs](changed-fault-tests.md)
+- [Tests that fail by chance](failures-by-chance.md)
 - [The audit](audit.md)
 - [An audit without excuses](audit-without-excuses.md)
 - [Checks of the promises](promise-checks.md), and [where the documents contradicted them](contradictions.md)
@@ -116,6 +132,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Bounding requests and connections](limits.md)
 - [A bound for every route, rehearsal at admission, and a quota that follows the disks](route-bounds.md)
 - [Tracing an update and adding an algorithm, from the documents alone](first-reader.md)
+- [Imports that run one way, and the feature `lake`](one-way-imports.md)
 - [Reading it all again, and trying it as a stranger](second-reading.md)
 
 **Measuring**
@@ -125,6 +142,10 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [The tenth: where sixteen machines wait](the-tenth.md)
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
+- [Where the time of a night goes](where-the-time-goes.md), phase by phase and beside the limit
+- [Adding machines](adding-machines.md), [how many a night needs](how-many-machines.md), and [a thousand nodes](thousand-nodes.md), on which no job ended
+- [What held the nights' higher peaks](what-holds-the-peak.md)
+- [The builds between 0.1.0 and 0.2.0](builds-before-0.2.md), with their upgrade steps
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)
 - Earlier builds' figures, [on one host](earlier-benchmarks.md) and [on machines](earlier-scaling.md)
 - [Making the peers as fast as we could](peer-baselines.md)
@@ -142,6 +163,16 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [When a slow node is worth shunning](price-of-shunning.md)
 
 **Mended or settled since 32410fc1**
+- [A table could not be loaded while its writer committed](bugs/table-beside-its-writer.md)
+- [A leader that was cut off called its successor's token wrong](bugs/cut-off-leader-calls-token-wrong.md)
+- [A user could not name a path with `%` in a bucket](bugs/percent-in-key-is-refused.md)
+- [A request for a column that was given up at once began nothing](bugs/dropped-request-gathers-nothing.md)
+- [A larger program left a small node without timelines](bugs/larger-program-builds-no-timelines.md)
+- [Betweenness no longer fitted the smallest nodes that had run it](bugs/betweenness-outgrew-cramped-nodes.md)
+- [`submit --out` failed over a result that it had downloaded](bugs/downloaded-result-fails-submit.md)
+- [A result from before its algorithm gained a column could not be read](bugs/later-column-spoils-earlier-results.md)
+- [A job failed, and did not wait, while every disk was full](bugs/full-disks-fail-a-sound-job.md)
+- [A pair outside `where` failed a weighted `pagerank`](bugs/heavy-pair-outside-where-fails-pagerank.md)
 - [A batch fails if both the leader and the `load` command are gone](bugs/batch-fails-when-load-client-is-gone.md)
 - [A blank disk completed the vote for an old catalogue](bugs/blank-disk-completes-the-vote.md)
 - [The chart's etcd never formed after a failed installation](bugs/chart-etcd-never-forms.md)
@@ -152,6 +183,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Whoever can write in an export root can take another's folder](bugs/export-folder-can-be-taken.md)
 - [An older job fills a folder that a failed download has left empty](bugs/failed-download-leaves-no-note.md)
 - [A row's first value loses a leading U+FEFF](bugs/first-value-loses-byte-order-mark.md)
+- [A refused load showed that another's snapshot had its name](bugs/snapshot-names-leak-and-squat.md)
 - [With every disk full, a confirmed write had no tail](bugs/full-disks-write-has-no-tail.md)
 - [`leiden` fell below Louvain on graphs of a few large groups](bugs/leiden-below-louvain-on-few-large-groups.md)
 - [A user can load a closed column from a load root](bugs/load-root-opens-closed-columns.md)
@@ -448,6 +480,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Some turns cannot be had within a minute](bugs/turns-that-no-minute-holds.md)
 
 **Reported, and cleared**
+- [A stopped attempt at a load seemed to leave a piece on a disk](bugs/stopped-load-leaves-a-piece.md)
 - [A flipped bit made a pack's magic another version's](bugs/flipped-bit-in-a-packs-version.md)
 
 ## Words that have changed

@@ -311,7 +311,7 @@ Each was an independent test on real processes. The last table says which of the
 | [slow-s3-never-takes-download](bugs/slow-s3-never-takes-download.md) | an independent test of size and slowness | mended | no |
 | [small-group-fails-edge-job](bugs/small-group-fails-edge-job.md) | an independent reading of the limits that are near at the full size | mended | no |
 | [small-machine-fails-every-job](bugs/small-machine-fails-every-job.md) | an independent test of memory and progress | mended | yes |
-| [snapshot-names-leak-and-squat](bugs/snapshot-names-leak-and-squat.md) | the check of the promises | open |  |
+| [snapshot-names-leak-and-squat](bugs/snapshot-names-leak-and-squat.md) | the check of the promises | mended |  |
 | [sound-machines-called-slow](bugs/sound-machines-called-slow.md) | two independent checks of the promises | mended | no |
 | [sound-rack-left-out-of-commit](bugs/sound-rack-left-out-of-commit.md) | an independent check of clients' records against the promises | mended | no |
 | [spark-csv-parts-split-an-id](bugs/spark-csv-parts-split-an-id.md) | an independent test of the clients and connectors | mended | no |

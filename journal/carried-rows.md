@@ -1,5 +1,7 @@
 # Carrying rows over from last night, and objects that snapshots share
 
+[Segments](segments.md) have since replaced the carrying of rows. Origins, and objects that snapshots share, remain.
+
 ## The problem
 
 With one day of thirty replaced, `--like` still read every file and sent every row: 0.68 of a fresh load's core-seconds and 0.70 of its bytes.

@@ -32,3 +32,14 @@ The guess was that etcd protects itself. It does only while its leader lives. On
 Phantom would have taken the older catalogue at its word and deleted the newer outputs as garbage. So a coordinator
 now remembers the highest sequence number that it has seen, and refuses to lead on a lower one. That does not help if
 every coordinator restarts as well, which is why [the procedure](../docs/etcd.md) replaces such a member by a learner.
+
+## How the leader uses etcd
+
+Every write is a transaction that compares `head` with the value that the writer last saw. Phantom uses no
+lease, lock or watch, so a paused leader cannot write after it has been replaced. An idle leader writes
+twice a second; a standby reads four times a second. Nodes never talk to etcd.
+
+The heartbeat has a thread of its own, and goes on while a large catalogue is read, compacted or copied, and while the leader
+is busy. It stops if the leader has got nothing done for three failure timeouts, and a standby then takes over.
+
+A member that is silent for 2 s is passed over. An answer may take as long as it keeps coming, and over a slow link the records become smaller, down to 16 KiB.

@@ -331,10 +331,10 @@ An independent reader compared the changed tests at 30ad99e2.
 
 | test | how | what became of it |
 |---|---|---|
-| `slow::a_machine_that_stays_slow…` | Its limits were raised from 415, 540 and 866 s to 433, 550 and 876 s, once only because it had failed | They are now 428, 545 and 871 s, for times of 427, 544 and 869 s. The old ones held the old rule, which shunned young work at once and put no price on a layout. Nobody else has checked the new ones |
+| `slow::a_machine_that_stays_slow…` | Its limits were raised from 415, 540 and 866 s to 433, 550 and 876 s, once only because it had failed | They are now 428, 545 and 871 s, for times of 427, 544 and 869 s. The old ones held the old rule, which shunned young work at once and put no price on a layout. |
 | `slow::a_long_load_and_a_long_pass…` | The node is shunned between 590 and 615 s, not between 565 and 590 s | It follows the same price, in a window as wide |
 | `real_nights::…a_slow_machine_and_a_lost_one…` | It looks at second 184, not 160 | A silent machine is waited for 32 s, not 8. Its limit on idle time is unchanged |
-| The simulation's storms | Once a disk is blank or old, an operator gives `accept-loss` whenever the leader names blank disks, at any size of cluster | **Open.** It should answer only where that machine has half of the votes, as in `embedded.rs`. The check for losses is as before |
+| The simulation's storms | Once a disk is blank or old, an operator gives `accept-loss` whenever the leader names blank disks, at any size of cluster | It now counts the voters' machines itself, and answers only where one has half of the votes. A leader that asks for any other waits for ever, and fails the seed |
 | `faulty_night`'s rolling restart | It ended in silence if the night ended first | It restarts every machine, and the answers are checked afterwards. That form has not been run |
 | `rule.rs`, an older job in an emptied folder | The expected failure was removed | The manual now says that the command means this. Nothing was mended |
 | The planted mark | It was replaced for S3 only | On a disk, a mark by Phantom's own account is the documented way to share |
@@ -343,9 +343,147 @@ An independent reader compared the changed tests at 30ad99e2.
 
 The plan's size, the port race, the growing table, the two tests of quarantine, and the repeated download.
 
-### Not checked by anyone else
+### A second reading
 
-- `a_command_that_is_killed_leaves_the_earlier_table…` waits for its job.
-- The readers' tests of `_` folders, own columns, wide decimals and byte order marks expect the new rules.
-- Two tests in `tests/api/grants.rs` gave way to refusals in `test_load_root_opens_closed_columns.py`.
-- `setbacks::false_alarms_between_several_pairs…` gave way to `patience::each_false_alarm_at_least_doubles_the_patience`.
+A reader who had written none of these compared the looser tests, and those that nobody had checked, with 32410fc1.
+
+| test | verdict |
+|---|---|
+| `slow::a_machine_that_stays_slow…` | Looser by 13, 5 and 5 s, and sound. The limit is now one formula for all four cases, which is the rule's own bound of 7/3 of the unsaved time, and 5 s to notice. The old one had an exception for young work, which went with its rule. The rig's clock is simulated, so the margin of a second or two cannot fail by chance |
+| `slow::a_long_load_and_a_long_pass…` | As strict. 4/3 of 450 s is 600 s, which the new window holds and the old one did not |
+| `real_nights::…a_slow_machine_and_a_lost_one…` | As strict. The 24 s are exactly the longer wait, and `patience::…stays_unheard_in_32_s` bounds that from both sides |
+| `rule.rs`, an older job in an emptied folder | A promise was withdrawn, and the manual says so. The same test for exports stays |
+| The planted mark | A promise was withdrawn for disks, and the manual says so. An account that can make that mark can also change the table itself. The mark of any other account is still refused |
+| `a_command_that_is_killed_leaves_the_earlier_table…` | Stricter. It used to wait until the folder was empty, and now demands that once the job is known |
+| The tests of `_` folders and byte order marks | As strict. Each states the new rule's exact rows or its refusal, and a quoted mark is still kept |
+| The test of own columns | **Weaker.** It had lost the file that takes its folder's value beside one that has its own. That case is back, with files that agree |
+| The test of wide decimals | Weaker by itself, since it sees only the nearest float. `test_whole_amounts_beyond_an_int64_stay_exact` holds the last digit, so nothing is lost |
+| The two that left `tests/api/grants.rs` | As strict. Their successors refuse the grant or the load by seven paths, in S3 and behind a lake's log, and still demand that a file with no closed column loads |
+| `patience::each_false_alarm_at_least_doubles_the_patience` | **Weaker.** Its predecessor also showed that the patience ends, and this one never looked at the second alarm. It now demands both |
+
+## With seats
+
+These changed with [seats](seats.md). Their author lists them here, and [another has checked them](#since-d6836233).
+
+| test | change | why it is forced |
+|---|---|---|
+| placement: `the_busiest_node_has_little_more…` | Where a spare is left, the lost seat's shards may be fetched. In return no other shard may move, and each node must have one run | A spare does not hold the seat that it takes. Without a spare the bound is as it was |
+| placement: `a_node_that_holds_nothing_computes…` | On 8 nodes and a ninth, and no longer on 16 and a seventeenth | A seventeenth is now a spare |
+| the simulation's `layouts_outlive_a_leader` | Its set-up expects 31 parts on 32 nodes | One is a spare. Still none may be built afterwards |
+| `restarts`: `nodes_that_were_stopped_together…` | It asks that all are `up`, and no longer that all are seated | A node that is held back is now seated too, so the old check would always hold |
+
+The hedge's tests are now in `bypass.rs`. The hedge [has gone](slow-or-dead.md#the-hedge-gives-way-to-a-stop), and with it the promise that a first attempt goes on when its machine speaks. Five tests are unchanged.
+
+| test | now |
+|---|---|
+| `when_the_machine_speaks_the_first_attempt_goes_on_with_nothing_lost` | **Withdrawn for pauses of over a quarter of the price.** A shorter one restarts nothing, where it used to start a second attempt. After a longer one the second attempt goes on, in the same epoch, and the first commits nothing |
+| `what_is_set_aside_keeps_its_memory` | With the memory for one attempt, the second starts at once, and the eviction does not disturb it. It used to wait for the eviction |
+| `after_one_false_alarm…` | It asks for the same attempt, since there is now always just one |
+| `a_pass_that_would_not_fit_on_the_others_keeps_its_attempt_and_its_checkpoint` | It keeps its checkpoint, and goes on from that on all nodes |
+| the two on the width of a checkpoint | One test. The checkpoint of the narrower attempt resumes at its width, under the same leader or a new one, although all members of the first attempt then report an earlier or a later one |
+| `an_attempt_that_refuses_its_checkpoint…` | The refusal comes from the attempt that was stopped, and a kill then shows which checkpoint is left |
+
+One test had become weaker without failing. `with_faults`, of the modelled nights, slowed the last machine, which is now a spare. It slows machine 100.
+With that, `at_the_real_size_a_slow_machine_and_a_lost_one…` stood still for 64 s where it allows 50, since its pretended nodes built every part anew and ignored the order to prepare one. They now keep and prepare
+parts as real ones do. A check by another found that a spare then fetched for nothing. With that charged, the night stood still for 52 s, and
+the system was mended: a slow node now works on until its spare has had the time to build. The test's limits are unchanged. Two other modelled nights expect 126 members in place of 128.
+
+## With wide rounds
+
+These changed with [rounds of up to 64 sources](wide-rounds.md), and [another has checked them](#since-d6836233).
+
+| test | change | why |
+|---|---|---|
+| `jobs_with_few_sources…` | 128, 16 and 1,200 sources in place of 32, 16 and 400. The withdrawal comes at superstep 180 in place of 70, and the pass must still end within four more | A round holds four times the sources |
+| `checkpoints_do_not_grow…`, `a_narrowed_job…`, `betweenness_takes_most…` | 30,000, 720 and 32 sources in place of 10,000, 160 and 16. The second now samples them | The same |
+| `the_backward_pass_asks…` | Its dense graph has 1,500 vertices in place of 2,500 | The record is smaller, and the test needs one that does not fit |
+| the unit tests of the rows and of the old sieve | Gone with their code | The store, the sums and the letters have new ones |
+| the modelled night `at_a_tenth_pagerank_runs_beside_betweenness…` | **Its check that betweenness's turns are 85% full was removed when it failed at 83.5%, with nothing in its place.** The scheduler's change for wide rounds puts that check back unchanged, and also asks for 40 sources a pass on average | A round is no longer a multiple of the width. But the removal hid that the scheduler made narrow passes, which real machines then showed |
+
+`betweenness_resumes_in_the_memory…` failed once on a busy host, before this work. Its message was lost and its cause is unknown. It is unchanged, and has passed three times since.
+
+## With wide rounds in the scheduler
+
+`groups::a_pass_whose_checkpoint_is_too_wide_for_one_group…` expected one restart for each pass of the lost group, since each pass had one piece. A turn of betweenness now has three times the sources, so a pass may have three pieces,
+and it failed with three restarts from the checkpoint where it expected one. It now expects one for each piece: from the checkpoint for those of the pass that saved, and from the start for the others. Its workload, its fault and its limits are unchanged.
+
+## Since d6836233
+
+An independent reader, who wrote none of these changes, compared each changed test with the one before. The tests were read, not run.
+
+### Looser
+
+| test | how | verdict |
+|---|---|---|
+| `bypass`: `when_the_machine_speaks…` | A pause of 2 s in young work now costs what was unsaved. Before, the first attempt went on | The behaviour was withdrawn, and the manual says so. Only time is lost. Its two successors pin both sides of the new limit, and that the stopped attempt commits nothing |
+| `bypass`: `a_pass_that_would_not_fit_on_the_others…` | The pass is stopped although the others cannot run it, and resumes from superstep 5 | The same withdrawal. The job still must not fail, nor lose its checkpoint |
+| placement: `the_busiest_node_has_little_more…` | With a spare, `fetched <= moved` always holds, so it bounds nothing | Forced. The line before it allows only the lost nodes' shards to move, which is the real bound. The limit on imbalance is unchanged |
+| `real_nights::at_the_real_size_a_slow_machine_and_a_lost_one…` | It failed, and its model was then taught that survivors keep their parts and spares prepare theirs | The simulation shows both on real nodes. But the model let a spare fetch its seat for nothing, which takes as long again as its build. With that charged the test failed, and the system was mended. It is now as strict |
+| `inheriting::inherited_rows_take_part_in_judging…`, and the sliding window's night with 21 shards | They checked the whole snapshot after a decay, and on other shards. The first now expects an error, and the second has gone | Forced, since the coordinator now makes those loads from the files. Two new tests of `tests/cluster/like.rs` have it do so and verify the answers, so nothing is lost |
+| `stolen_nights::the_forecast_allows_for_stolen_time` | All four forecasts of one seed had to be within 34%. Now six of eight must be within a third, and all within a factor of two, on other seeds and after a longer warm-up | **Looser, in its limit and its seeds.** It bounds only the expected finish, and no answer or recovery |
+
+### As strict, or stricter
+
+| test | why |
+|---|---|
+| `bypass`: the two on a checkpoint's width | A checkpoint's attempt can now differ in width from the latest only if its report comes late. The one test covers that, from both sides and under a new leader |
+| `bypass`: `…memory_for_only_one_attempt`, `after_one_false_alarm…`, `an_attempt_that_refuses…` | The first demands an earlier start, and the second the very same attempt. The third keeps its expected superstep |
+| `restarts::nodes_that_were_stopped_together…` | A node that is held back shows as `joining`, so `up` tells them apart |
+| placement: `a_node_that_holds_nothing…`; `layouts_outlive_a_leader` | The same assertions, on a ring with no spare and with one part fewer in the set-up |
+| the simulation's `seats` and `cramped` | The first counts a node that builds twice. The second has only new names |
+| the other `real_nights` | No limit or seed changed. Without stolen time the new formulas for computing and building give the old figures. The slow machine is one that computes again |
+| betweenness: `footprints`, `narrowing`, the withdrawn job, the size of checkpoints, the backward pass | Wider rounds take more sources, or a denser graph, to reach the same cases. The bounds are the same, and the withdrawal still has four supersteps |
+| `inheriting`, otherwise | It also compares both copies of each block, and the counts of links and rows. Two pieces are no longer taken away from a load, since it does not read them |
+| the simulation's `nights` and storms | The same seeds, limits and order of random draws |
+| `dividing::more_groups_are_not_formed…` | It follows a break-even point of the costs, and is no fault test. Its three cases now leave 30 s open, not 10 |
+| `identity`, `grants`, `repeated_loads`, `away`, `doubt` | Each refusal is still demanded, of a user who may see the snapshot. `names.rs` has the two tests of a renamed snapshot, less one check: that a user's grant does not open the operator's namesake. `a_user_grants_and_revokes_only…` has that for different names |
+| `test_snapshot_names_leak_and_squat.py` | No longer an expected failure, and the load must succeed |
+| `groups::a_pass_whose_checkpoint_is_too_wide…` | Each piece of the pass that saved must still resume from superstep 5, and no other restart is allowed |
+| `large_groups_leave_the…spares…` | It no longer names the groups' sizes, but demands the same ones after the loss, and says who the spares must be |
+| `at_a_tenth_pagerank_runs_beside…` | It lost its check of full turns for a while, and has it back with another |
+| `load_records::no_leader_asks_for_a_users_load…` | The load is now asked for, and must be in its user's name. A test of real processes has other roots refuse it |
+| `dealing`: `passes_are_not_cut…`, `memory_that_only_buys_speed…`; `leiden`'s bytes an iteration | They follow wider rounds and two more supersteps, with the same bounds. None has a fault |
+
+### One more with wide rounds
+
+`passes::the_footprint_is_within_a_fifth_of_what_a_pass_holds` is no fault test, but its workload changed after it had failed. Its two betweenness jobs had 8 samples each, which filled a round of 16 lanes.
+A round now has up to 64, so they have 32 each, and the bound of four fifths is the same. With 8 they use 46% of their reservation, and with 16 they use 75%. So a small betweenness pass now reserves about twice what it uses.
+An independent reader calls this **looser**, since no test now bounds what a small pass reserves. For 8 samples on 2e9 edges and 8 nodes, `estimate` rose from 14,566 to 17,409 MiB.
+
+## A check of the simulation, and a test of full disks
+
+| test | change | why |
+|---|---|---|
+| `check_snapshots` | It leaves out files that a disk has deleted, also where a power loss would bring them back | [It called deleted garbage a piece with one copy](bugs/stopped-load-leaves-a-piece.md). A needed copy that has been deleted now counts for nothing, which is stricter |
+| `a_job_waits_while_another_program_has_filled_every_disk` | It is no longer expected to fail. Its nodes now report that they have no room, and the job must end once they have some | [Without that report](bugs/full-disks-fail-a-sound-job.md) its events are those of a job that itself fills the disks, which must fail |
+
+## Since 54162d8d
+
+An independent reader, who wrote none of these changes, compared each changed or deleted test with the one before, as far as `5b27e9ff`. The tests were read, not run. Only the replaced test of pulls has another limit.
+
+| test | verdict |
+|---|---|
+| `check_snapshots`, with `kept_stock_of` | **As strict.** A copy must still be durable, and must now also be undeleted. A piece that is gone from every disk is no longer seen. Before, it was seen only if just one deletion was durable, and the answers show such a loss |
+| `a_job_waits_while_another_program_has_filled_every_disk` | **Stricter.** It used to be expected to fail. It keeps its 600 s, runs on 2, 3 and 12 nodes, and demands the reason and the job's end. Nodes that say they have room are no longer its case, and there the job fails. On three real nodes, four jobs waited for 100 s and ended 2 s after there was room |
+| `the_shards_of_a_large_cluster_do_not_queue_at_the_same_holders` | **It was deleted with nothing in its place.** The test beside it had one asker, and would have passed with every node beginning at the same holder. `the_nodes_of_a_large_cluster_do_not_queue…` now has 256 askers and checks the order of answers. A question may wait twice as many turns as are asked at once, where it was three times. That is now 64 and was 8, so the longest wait allowed is 128 answers and was 24. It is as strict for the new design |
+| `rows_go_on_being_asked_for_twice…` | Moved, with the same figures |
+| publish's tests of frozen and killed publishers | **Stricter.** They run in two more stores, with the same calls, bound and assertions |
+| `cramped_storm` | Its limits were raised on a branch, and put back before the merge. The file is unchanged, and the four seeds that failed are now a test |
+| the simulation's `check_result` | The same checks, now also of a result's pieces |
+| the modelled nights | The limits and faults are the same. The model now charges once for PageRanks that share a lane, as the engine does, so its nights have less work |
+| `a_sum_that_has_stopped_at_the_largest_float…` | No fault test. Its code has gone, and two tests in `test_extremes.py` have the refusal and the job that must be spared. None has two pairs whose weights only together come to the largest float. A real cluster answered that rightly |
+| `footprints::every_kind_of_job` | It passes over `rows`, which has no program for the engine. Every earlier algorithm is still demanded |
+| `test_rows.py`, which is new | It leaves wide decimals out of `avg` and `stddev`, since its comparison goes by the result's size and the promise by the terms'. That is fair, but its random jobs do not cover those. 1,451 frames of 34 digits that cancel were within the bounds of exact fractions |
+| `the_path_to_a_source_of_cycles…`, `no_url_is_taken_for_a_local_folder` | They follow `origin` and `gs://`, and keep each refusal that still holds |
+
+## Since 3bf79c57
+
+An independent reader, who wrote none of these changes, read every line that was changed or removed in a test, as far as `3b11cac8`. No test was deleted, and no limit or seed changed.
+
+| test | verdict |
+|---|---|
+| the audit's `lose_all_power_after_load` | **As strict.** It could not end, since it asked nodes with no leader for columns that they make on demand. It now demands every stored piece on two machines, where it took a sample of 100. A piece that was on no disk before the cut escapes that search, but not the later batch on the snapshot |
+| the audit's `try_leader` | **As strict.** It passes over a coordinator that gives only the two open gauges. Any other answer to a wrong token is still a trespass, and a leader must still decide |
+| `footprints`, and two tests in `tests/api/limits.rs` | **As strict.** A peak below the reading before it counts as no growth, where the subtraction overflowed. The bounds are the same |
+| the end of the simulation's `question_storm`, which is new | **As strict as its first version,** which took unread rot and a lost machine for one loss. The second took away only the rotten machine, which was looser. The third waits for the scrub, and takes away any machine |
+| the simulation's shapes, and the patterns of three planted bugs | The same values, written once, and the same bugs in the code as it now stands |

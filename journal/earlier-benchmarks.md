@@ -1,7 +1,7 @@
 # Benchmarks of earlier builds
 
 Phantom against itself: its mirroring modes, its shared passes, and its [first version](baseline.md).
-[peers.md](../docs/peers.md) sets it beside other engines, and [scaling.md](earlier-scaling.md) on more nodes and real machines.
+[The manual](../docs/benchmarks.md#beside-other-engines) sets it beside other engines, and [scaling.md](earlier-scaling.md) on more nodes and real machines.
 
 Every run here is on one virtual machine with 32 AMD EPYC cores and 128 GiB, so the network is loopback.
 
@@ -200,3 +200,41 @@ benchmarks/compare.py run FILE pagerank night-32 records --runs 1
 
 These are counts on real layouts, not runs. [The journal](mirror-rule.md) has the rules that were tried, and
 [how near `estimate` comes](estimate.md) to the measured peak.
+
+## A lost machine, and checkpoints
+
+The standard night (payments, 1e8 edges, 256 bytes of padding, 200 jobs) on 16 nodes of 2 threads, load included, at
+`2294993` on an otherwise idle virtual machine of 32 AMD EPYC cores. Five rounds, each running every variant. These runs were
+timed and not verified; a night a tenth the size was verified through a silent loss.
+
+**Losing one of 16 machines near the middle of the batch.** The cluster should be running again within 15 s, and the night should take at
+most 1.25 times as long. How much work is lost depends on which passes are running, so each round strikes at another moment.
+
+```sh
+phantom bench --nodes 16 --threads 2 [--kill-after SECONDS [--silently]]
+```
+
+| lost at, of the batch | no loss, s | killed, s | fallen silent, s |
+|---|---|---|---|
+| 40% | 15.7 | 20.3 (**1.29**) | 21.6 (**1.38**) |
+| 45% | 15.2 | 17.5 (1.15) | 18.4 (1.21) |
+| 50% | 18.1 | 19.4 (1.07) | 21.4 (1.18) |
+| 55% | 15.8 | 17.1 (1.08) | 18.2 (1.15) |
+| 60% | 15.8 | 17.6 (1.12) | 18.6 (1.18) |
+| median | 15.8 | 17.6 (1.12) | 18.6 (1.18) |
+| running again after, s | | 0.9–1.2 | 2.1–2.3 |
+| wait of the slowest 1% of jobs, s | 9.6–11.3 | 11.6–14.6 | 12.5–15.9 |
+| peak memory, GiB | 4.1–4.3 | 4.0 | 6.4–8.6 |
+
+Both meet the goal in four rounds of five. The round at 50% ran first and its night with no loss was slow, which flatters its
+ratios: against the median they are 1.23 and 1.36. A silent machine is evicted only after 8 s. The others do not
+wait for that. The silent column was measured when they also kept the stalled passes, hence its memory. Without that, [three rounds](slow-or-dead.md#measured-without-the-hedge) took 1.13, 1.16 and **1.39** times as long.
+
+**Checkpoints.** They should take at most 5% of the night. A pass first saves after 2 s, or 1 s for each 2 MiB of a node's state if that
+is longer, so few of this night's passes save at all. After that it waits at least 2 s, 50 times the stall and 20 times the write, unless faults are frequent. One
+PageRank of 400 iterations on the same graph shows what they cost when they are taken: it saved six times.
+
+| seconds, round by round | the interval adapts | `--checkpoint-every 1000000` | median cost |
+|---|---|---|---|
+| the night | 18.1, 15.7, 15.8, 15.2, 15.8 | 16.8, 15.5, 16.0, 15.8, 15.2 | 1.5%, within the noise |
+| the long job | 15.9, 15.6, 15.5, 16.1, 15.4 | 15.6, 15.1, 15.3, 15.8, 15.7 | 1.5% |

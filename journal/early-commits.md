@@ -13,7 +13,7 @@ done. That was simple, and it tied every job to whoever the scheduler had put be
   not fit, and every node aborted.
 
 Passes were also about to grow to 64 jobs each, and a lost machine would have cost every finished job of its passes. So the aim became a
-rule: [no job's answer, checkpoint or completion depends on who shares its pass](../docs/fault-tolerance.md#no-job-depends-on-who-shares-its-pass).
+rule: [no job's answer, checkpoint or completion depends on who shares its pass](../docs/promises.md#answers).
 
 ## The options
 

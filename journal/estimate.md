@@ -63,6 +63,17 @@ a time, with two threads a node and without verifying. No other case has checked
 | R-MAT | 1.09, 1.26 | 0.83, 0.99 | 0.88, 1.02 |
 | Chung-Lu | 0.88, 1.03 | 0.76, 0.91 | 0.77, 0.89 |
 
+The more nodes, the lower that prediction was, since a node's edges then name more vertices each. It now adds 8 bytes for each vertex that so many
+random ends would name. The figure was chosen from these five loads, and no other has checked it. On 64 nodes, what a process holds for its peers is still missing.
+
+| a node's peak in the load | measured | before | now |
+|---|---|---|---|
+| payments, 4e7 edges, on 4, 16 and 64 nodes, MiB | 242, 89, 60 | 203, 74, 37 | 218, 88, 44 |
+| the tenth on 16 machines, GB | 9 | 7.1 | 9.2 |
+| the real size on 128, GB | 15.7 | 9.5 | 16.0 |
+
+Those are from counts alone. A later load of the tenth peaked at 13.7 GB, where the prediction for its snapshot would now be about 11.2. We did not find in which phase.
+
 ## What it does not predict
 
 It speaks of one job at a time. Given spare memory, a batch fills it with shared passes: the peak of a night is

@@ -85,3 +85,28 @@ either, and `--log-file` takes the place of stderr.
 
 pandas reads a column of integers that has a NULL as floats, which rounds ids above 2⁵³. Converting in `to_pandas()` would have mended
 only that call, and most results are read with `read_parquet`. So the files themselves carry pandas' own metadata, which names `Int64`.
+
+## The steps of publishing a table
+
+Exports and downloads share one way, on a disk and in S3.
+
+1. The new files are written whole, under hidden names.
+2. The leader, a node in its place, or the client of a download makes a hidden folder `.publishing-ID` with the future `_SUCCESS` in it. That is its
+   *turn*. A leader then proves that it still leads.
+3. It removes all other turns there, and only then looks at what the folder holds, and decides. It also removes any turns in the folders above,
+   and is refused by one below, so that no table appears inside another.
+4. It links or copies the new files into its turn. In S3 it checks those copies, and tries how the server copies, before it touches the earlier table. It then removes `_SUCCESS`, moves them out to their names, removes the earlier table,
+   and moves `_SUCCESS` out. On a disk each step is synced before the next.
+
+Whatever becomes visible comes out of a turn, so a process that has been overtaken can add nothing. On a disk it removes files by
+moving them into its turn, so it can remove nothing either. In S3 a file comes out as a multipart upload, which whoever ends the turn aborts.
+Each file of an export has its turn's ID in its name, so no later
+table has the names that it meant to remove. Whoever goes on with an export that was interrupted keeps its names, which the empty file
+`.naming-VERSION-ID` records, so a copy that S3 ends late adds no file. A command that is overtaken while it still runs tries again.
+
+After an outage of S3 a leader or a download takes a new turn, which ends its last one. Only a copy out of a turn is repeated within that turn, for
+five minutes, so that the first request writes the same bytes under the same name if it is served after all.
+
+If the leader alone cannot write to the destination, a node prepares and publishes the folders in its place, one call at a time.
+
+A command that waits for its job leaves word in `DIR/.awaited-NAME`. A later batch's download or export that finds its job of that name failed answers it there.

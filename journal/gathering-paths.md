@@ -1,5 +1,7 @@
 # Betweenness: a cheaper level, and why its rows stay at 64 bits
 
+The rows have since given way to [levels in wide rounds](wide-rounds.md). Finding the edges before touching numbers has stayed.
+
 ## The problem
 
 [The first design](shortest-paths.md) removed the cliffs, but on shallow graphs it was no cheaper than `37d3a4b`, and over twice the plain program that is our limit.

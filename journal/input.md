@@ -63,3 +63,13 @@ deep, on a 1 MiB stack.
 Casting an int64 to a float makes 2^53 + 1 equal 2^53, and casting row by row to something wider would not
 vectorise. Instead the *literal* is moved, once, to the nearest value of the column's type, and the direction in which it
 moved decides what a tie means.
+
+## The rules for input that some machines cannot read
+
+To compare machines' own copies, each node first hashes all of every file that it reads any of, and one node hashes them all.
+
+Others read for a machine only while no more than half of the machines are affected. They do so twice at most once the failed attempts have taken 30 s, unless others were reading meanwhile.
+Beyond that an error fails the load, and a mount that hangs is waited for. Each load finds this out for itself.
+
+A load that waits for a mount yields its memory to any work that wants it, and is tried again after 30 s. The first time, it does so after 10 s without an answer if it has no rows yet, and after 20 s if it has.
+From then on it keeps its place until the mount has not answered for a minute. So a mount that is only slow fails no load.

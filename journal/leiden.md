@@ -13,8 +13,8 @@ GVE-Leiden) let threads race, and differ from run to run.
 - **Levels are real contractions,** each block on its leader's node. A link takes 4 bytes, and 8 more if it has a weight. It leads to a block here or to a *ghost*, so a neighbour's community is one read of an array.
 - **A turn takes three barriers:** to ask for the volumes of communities that could beat the best one here, to answer, and to announce the moves.
 - **A sweep first drops the blocks that cannot gain,** in one plain pass: those whose other links together weigh less than staying is worth.
-- **A level under 4 MiB is copied to every node,** and has 128 turns with no barrier. That limit is a constant, since it changes the answer.
-- **A first level that one node has room for is gathered there.** It keeps its 8 turns, so this may depend on the memory. It serves jobs whose filter leaves few edges.
+- **A level under 4 MiB is gathered on one node,** and has 128 turns with no barrier. That limit is a constant, since it changes the answer.
+- **So is any level of up to a million links for each node, if that node has room for it.** It keeps its 8 turns, so this may depend on the memory. A job asks for 1 GiB beyond its needs for that.
 - **An iteration is one superstep,** and only each vertex's leader is saved. The first level is kept between iterations, and listed again after a resume.
 - **Iterations go on until the n-th gains less than 0.002/n², or 0.0001.** Two, as igraph runs by default, are not enough on a random graph. A graph of under 33,000 edges is searched up to eight times.
 - **A hub looks only at its heaviest links,** if it has more than 32,768, and takes the rest to lie in its own community. Its neighbours come to it.
@@ -54,6 +54,37 @@ graph and storing the result. GVE-Leiden reports only its seconds, on four threa
 
 The planted graph has a million vertices in communities of 200, and 30% of its edges lead anywhere. **So it takes under a third of NetworKit's time where there are
 communities, and misses the aim of a half on R-MAT,** which needs four iterations. The same cores do less as several nodes than as one.
+
+## Many nodes
+
+On sixteen nodes a real graph of 850,000 edges took 19 times the processor time that it took on one. It sent 2.1 million TCP segments, which is some 9,000 exchanges among all nodes: a turn takes three, and a level some hundreds.
+There were two causes. A first level was gathered only if it fitted in one node's *share* of the footprint, which an unfiltered one never does, and no later level was gathered until it was under 4 MiB. Then every node did the same work on it.
+
+Now any level is gathered that fits in the memory which the pass was granted for speed, and only the first node works on it. No answer changed: each graph below has the same communities before and after, on one node and on sixteen.
+These are core-seconds of all processes, in builds with `opt-level = 1`, with 512 MiB for each of sixteen nodes, on four cores of a busy host. That real graph was not at hand, so the first row stands in for it.
+
+| graph | one node | sixteen, before | sixteen, now | MB sent, before and now |
+|---|---|---|---|---|
+| power law with weak communities, 900,000 rows | 10.9 | 198, in a release build that took 9.9 on one | 19.3 | 921, 43 |
+| payments, 1e6 rows | 2.0 before, 2.3 now | 44.2 | 3.6 | 176, 12 |
+| payments, 1e7 rows | 7.6 before; 7.7 and 8.0 now | 40.0 | 36.1, 42.7, 45.1 | 894, 875 |
+| the same with 2 GiB a node | | | 12.3 | 88 |
+
+Each figure is one run. Those of now include the two supersteps that give labels.
+
+Ten million rows stay at five times while memory is short. Their profile is flat: a quarter is the kernel's, a tenth the allocator's, and the rest is spread over asking, answering and packing for ghosts.
+That is the price of a graph whose links mostly cross between nodes, and gathering cannot spare it. Fewer turns or sweeps would, and were not tried, since they change the answers.
+
+## Labels that last
+
+A community is named by its smallest id, and only 4 to 53% of accounts kept theirs overnight. So a job may `start` from a column, and its communities inherit that column's values as `label`.
+
+- **The connected pieces of the groups** are found by one more descent, in which no block changes its community and the resolution is 0. A search for components would have needed its own handling of filters, weights and hubs.
+- **A small graph is searched only once if its start was good,** which means that the pieces had three quarters of the modularity found. At first it was searched up to eight times as usual, and a later search counted if it gained 0.003.
+  That kept 56% and 25% of the labels on two families, where igraph kept 100% and 77%: a better optimum is usually a different one. A poor start has few labels worth keeping, and needs the further searches for its modularity.
+- **New labels are ranks by key,** and a graph of lone vertices has as many as vertices. So they come from a sample sort (`multilevel/numbering.rs`), and not from one node.
+
+`tests/peers/test_leiden.py` holds the modularity and the share of labels kept to igraph's from the same pieces, on eleven families with 0.3% and 6% of the edges new.
 
 ## Tried
 

@@ -68,3 +68,34 @@ from 86 to 6 s.
 
 The client and the etcd gateway each built a connector, a pool and a body reader on hyper. Both now use reqwest, which
 S3 already brought in. What remains by hand is the check of a cluster's certificate against a fixed name.
+
+## The budgets and places in full
+
+A coordinator has fixed budgets for bodies on their way in (128 MiB), for parsing and checking them (576 MiB) and for
+answers on their way out (128 MiB). One user can hold a third of each at most, and beyond that their own requests
+wait. Bodies of up to 128 KiB have a further 128 MiB to themselves, so they never wait behind large ones.
+Those of loads and exports have 128 MiB apart from that, so no small batch waits behind small requests that wait for a mount.
+Jobs of more than 64 KiB are rerun one at a time. A node keeps a sixteenth of `--memory` for results on their way to clients.
+A blob of more than a third of that is checked first, and then sent in slices of 256 KiB. Nodes scrub and copy large blobs in slices too.
+
+On every port, a connection is a *stranger's* until it has proved the cluster's secret, shown a token, or asked for
+a blob by a signed name. A port holds one stranger's connection for each 8 MiB of the process's memory, from 16 to
+1,024, and fewer if descriptors are scarce; the port for members holds 64 at least. An HTTP port also holds twice as many of users'.
+Each address from which a member has called has room for eight more handshakes on the port for members.
+
+At the limit, a new connection is not refused. It replaces the oldest of whichever address, or user, holds the most.
+A flood therefore closes only its own connections, and never one that has authenticated. A member that dials during a flood
+waits behind it, for at most a quarter of the failure timeout and another 1.3 s. On the port for members, handshakes take turns with the
+process's other traffic, and get a thousand steps a second however busy it is.
+
+## How a load is charged
+
+A load is accepted on an estimate from its files, of at least 1 MiB, and counts against `stored_bytes` at that size until it ends. It fails as `over_quota`, and is not tried again, if it passes both figures in a row:
+
+| what it takes | quota | allowance |
+|---|---|---|
+| its properties, or 16 bytes for each edge that it reads | `load_bytes` | its estimate |
+| one copy of what it stores, with or without its scratch files | what `stored_bytes` leaves | its estimate |
+| 16 bytes for each edge that it reads | what `stored_bytes` leaves | twice its estimate |
+
+The default of `stored_bytes` does not count checkpoints, and applies only once half of the nodes have told the leader of their room.

@@ -22,4 +22,4 @@ over 15 runs, which also hides a busy host.
 - **Weighing stops once pulling is certain**, and the senders are counted once. Only the start of a long row is loaded ahead.
 
 We changed several things at a time, so their shares are not known. Components start with the same search, and their best run went
-from 107 to 61 ms. All of this is 3b05a07. [Beside other engines](../docs/peers.md) has the times on an idle host.
+from 107 to 61 ms. All of this is 3b05a07. [Beside other engines](../docs/benchmarks.md#beside-other-engines) has the times on an idle host.

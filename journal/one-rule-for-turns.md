@@ -1,6 +1,6 @@
 # One rule for turns
 
-[The rule as it is now](../docs/recovery.md#every-wait-ends) is in the manual. This supersedes [a claim for every wait](bugs/every-wait-ends.md), and the mends that followed it.
+[The rule as it is now](../docs/groups.md#every-wait-ends) is in the manual. This supersedes [a claim for every wait](bugs/every-wait-ends.md), and the mends that followed it.
 
 ## The problem
 

@@ -1,5 +1,7 @@
 # Betweenness on real machines: memory, bytes and waiting
 
+The rows and their memory have since given way to [levels in wide rounds](wide-rounds.md).
+
 ## The problem
 
 On [the tenth](the-tenth.md), a pass of betweenness reserved 380 to 430 bytes for each vertex of the average node, sent 80 GB, and waited at barriers for one to four times as long as it computed.

@@ -30,7 +30,7 @@ None of this has run on 128 machines. The column `before` is from the rules as t
 - **Giving up always adds to the next price,** as shunning does. A machine that is really dead would then make the next one dearer. So a
   silence adds only what waiting would have saved, once a probe shows that. This replaced the count of false alarms, and the longer
   timeout of exchanges with over 128 members.
-- **No hedge.** It stays for work whose price is under 32 s, which it leaves as it was. Small nights were not measured without it.
+- **No hedge.** It stays for work whose price is under 32 s, which it leaves as it was. It has [since gone](slow-or-dead.md#the-hedge-gives-way-to-a-stop).
 
 ## What failed
 
@@ -57,3 +57,15 @@ barriers in the search.
 
 **The aim of 3 times is missed, and patience gains nothing here.** Neither build began an epoch or shunned a node, so there was no reaction to save. The processor time is about that of a healthy night,
 which suggests that the time goes to waiting at barriers for whichever node is held up. The stall has gone only from the load's reported progress: the load takes 31 s in both builds.
+
+## The price in full
+
+Giving a node up throws work away. So a load, a layout or a pass waits for a slow or silent node until the waiting has cost as much as
+giving up would. That *price* is the sum of:
+
+- the work that is not saved;
+- building the layouts without the node, and again when it returns;
+- what shunning has lately thrown away, and giving up a node that then soon answered. So the price doubles until the work gets through.
+
+A slow node is charged for the time that the next slowest would have saved. A silent one is charged for all its silences, from their
+beginning. A tenth of the time that passes is forgiven.

@@ -668,3 +668,162 @@ and once gave a user too little time to download.
 
 **Not checked:** power cuts, rot and full disks; spot machines; backups; quotas; the dashboard, Python and Ray; lakes in S3, Delta's deletion vectors and Iceberg's deletes by position; the patience for slow machines;
 the audit and the simulation; and anything beyond 13 nodes or 2.3e7 rows, so not the barrier among 128 machines. No `aggregate` resumed from a checkpoint.
+
+## The checks from `f4bbb04a` to `a20b8739`
+
+Someone who wrote none of the code tested each change as it came, on four busy cores, so no time was judged. The oracles were DuckDB, SciPy, igraph, and Brandes' algorithm in long doubles.
+The rows are of different builds, each the first that had the change.
+
+| what | how much |
+|---|---|
+| Users work on three coordinators and 6, 17, 26 or 27 machines, and every reply is recorded. Faults include rolling restarts, pauses of 12 s, cuts of 25 s, power cuts, blank and old disks, and an upgrade from `d6836233` | 123 faults; 1,099 jobs, of which 73 resumed from a checkpoint |
+| Betweenness and PageRank on chains, grids, hubs, and layers with more paths than a double can count, in little memory, with kills and cancellations | 1,173 jobs, of which 153 were restarted. Only three passes resumed in fewer lanes |
+| First loads whose vertex table has none, some or all of the ids, of six kinds | 174 loads; 40 faults |
+| Nights with `--like`, against DuckDB and fresh loads. Snapshots are removed in any order amid faults, and then disks are emptied one by one | 327 nights, of which 239 inherited; 77 emptied disks |
+| `--like` where a new file changes a column's type, the placement or the cluster; and through restores, rot and the loss of both holders | 21 and 11 cases |
+| Small questions against the same job on the whole graph, with random filters on times, NULLs and extreme values; `edges` against DuckDB | 2,520 jobs and 420 lists; 96 kills |
+| `leiden` on two layouts, and its labels against the manual's rules | 102 jobs |
+| Random commands by four users on two names, against a model of the manual | 2,500 |
+
+**No table was wrong, and no segment was lost or left behind.** The worst errors were 11% of betweenness's bound and 30% of PageRank's. One thing was broken.
+
+**A user's load could come to mean another graph (P14, P69).** It repeated another user's snapshot of the same files, which [that user could then remove](bugs/snapshot-names-leak-and-squat.md). That is mended.
+The random commands met such a repeat a few times and passed, since their model followed the manual. Reading the order of the claims found it.
+
+These were also seen:
+
+- A snapshot that is loaded on 17 to 25 nodes has no spare, by the cost in `shard_count`. So a test of spares needs 26, or a node that joins later.
+- On 26 nodes that share four cores, `leiden` in one group took longer for a superstep than a rolling restart left it. One job began again from nothing 21 times, and ended after five minutes with the right answer.
+  That was before its levels were gathered.
+- Twice a holder that a result's listing named answered 404. Each time it had a third copy, which repair had just dropped, and the other two answered.
+
+**Not checked:** S3 and lakes, spot machines, quotas, TLS, the dashboard, Python and Ray; every promise of a time; and anything beyond 27 nodes or 2e6 rows, so not the placement past 2^32 vertices.
+
+### Repeated on `e7043591`
+
+| what | outcome |
+|---|---|
+| The record, on 6 machines with 19 faults and 76 jobs | No breach |
+| The same on 26 machines, with 11 faults and 38 jobs, and no `leiden` | No wrong table and no loss. The closing downloads passed the rig's 150 s on four shared cores, which it reports as a stuck user (P50). So some of them were not checked |
+| Ten older scripts on dead and half-dead links | All held. One was inconclusive at first, since its control was slow |
+| `wandering_slowness_restarts_load` | It held three times |
+| The fix for [an older job that was never tried](small-groups.md#an-older-job-was-never-tried) | All 420 jobs ended, in three mixes of users |
+
+## The checks from `8512b33c` to `5bb70fa0`
+
+Someone who wrote none of the code tested each change as it came, some before they were merged, on four busy cores. The oracles were DuckDB, SciPy, igraph and plain searches in C.
+
+| promise | what was run | how much |
+|---|---|---|
+| P5, P11 to P19, P26, P28, P41 to P46, P70 | Users work on six machines, with etcd or the embedded catalogue, and every reply is recorded. They also use `isolated`, `rows`, `vertex`, `--latest` and `--by`. Faults include power cuts, cut links, blank and old disks, and the loss of the catalogue | 78 faults; 2,114 jobs, of which 50 resumed from a checkpoint |
+| P1 to P3 | Every graph algorithm on random graphs, a third with `isolated`, many with narrow filters or one weight and several windows, and in little memory. `origin`, and the ring of a member | 8,104 jobs, of which 241 were restarted; 267 faults; 418 rings |
+| P10, P66, P71, P72 | `rows`, `vertex`, `--latest` and `--by` with integer, string and compound ids, NULL times, `--undirected` and `--like`. Frames were compared at up to 3,000 rows of a small job, and 60 of a large one | 1,120 jobs; 2,158 of each question; 62 faults |
+| P70 | Closed columns through those, and another user's snapshot and results | 2,624 refusals |
+| P9, P69 | Loads on 4 to 26 nodes that lose nodes or the leader, mostly late. A file is rewritten meanwhile, or the load is begun again with other flags | 142 loads, of which 129 were compared; 24 rewrites |
+| P24 | Clusters that `32410fc1` filled, ten of them amid a batch | 44 upgrades |
+| P44, P46, P57 | Odd names, roots and Delta logs on Azurite, fake-gcs-server and the model of Google's API. On the first and the last, an export and a download compete for a folder | 36 faults; 1,237 reads beside `_SUCCESS` |
+| P50 to P52 | Newcomers beside a night of 94 jobs in little memory, with and without endless jobs | 3 nights. The slowest newcomer took 46 s |
+
+**No table was wrong, nothing confirmed was lost, and nothing leaked.** The worst errors were 33% of PageRank's bound and 12% of betweenness's. These were seen:
+
+- `rows` reserved about 5 MiB for each value, so 12 sums of 200,000 rows were refused in 96 MiB. It now asks for less.
+- Four batches had not ended when the rig gave up, after 100 to 300 s. Three were held up by `cycles`, and one by betweenness on a grid with a checkpoint at every other superstep. Their 75 remaining jobs were not checked.
+  Smaller cases of both kinds took about as much processor time as with `32410fc1`.
+- Beside endless jobs, one night's 60 PageRanks had not begun after 288 s, while its other jobs ran.
+- A holder answered 404 once, just as its disk died. After the catalogue and a rack were lost together, `status` said for 5 s that another rack had both copies of something. The cause was not sought.
+- A full disk under the embedded catalogue refuses batches.
+- A user cannot name a path with `%` in a bucket, though its folder loads. The refusal says that it is missing or outside the roots.
+- On Azurite one publication took 75 s amid kills.
+
+The rigs raised false alarms too. They expected no property from a compound id's first column, gave the released build an expression that it lacks, and had not followed two newer refusals. Two records that had such errors are not counted.
+
+**Not checked:** the clouds' own services, Iceberg's REST catalogue, S3, spot machines, TLS, quotas, backups, the dashboard, Python and Ray; `leiden`'s `start`; every promise of a time or a cost;
+whether a given pass was thinned or shared a walk; and anything beyond 26 nodes or a few million rows.
+
+### Repeated on `5b27e9ff`
+
+| what | outcome |
+|---|---|
+| The record, with the embedded catalogue, 11 faults and 133 jobs. None resumed from a checkpoint | No breach |
+| `cycles`, mostly with `members` and no sources: 167 jobs, 248 rings and 16 faults | All were right |
+
+The other rows were not repeated.
+
+## The checks of release 0.2.0
+
+Someone who wrote none of the code listed the promises of the brief and of [the manual](../docs/promises.md), and went for what earlier checks had left out: TLS, a real S3 server, aged clusters, seats, spot machines,
+backups of shared segments, and an upgrade under load. The oracles were DuckDB, SciPy, igraph, boto3, Python's TLS and plain searches in C, by tools that are not in this repository. All clusters shared eight busy cores, so no time is a measurement.
+
+In a *record*, users load, submit, cancel, export, download and remove without a break. Each machine is a network namespace with an ext4 of its own. Every reply is held against those that came before it, and every table against an oracle.
+Faults are kills, pauses, cuts, power cuts, full, blank, old and rotten disks, and a catalogue that is lost or put back. At the end everything is removed, and the disks must be empty.
+
+| promises | what was run | on `3bf79c57` | on an interim build |
+|---|---|---|---|
+| P1 to P21, P26 to P32, P41 to P49, P67, P70, P72 | A record on a cluster of 100 days, with etcd, TLS, three racks and a spot machine. Input, exports and some downloads are in SeaweedFS 4.18, which stalls or is cut off | 43 faults; 471 jobs | 41; 464 |
+| the same, and P24 | Two records that `32410fc1` begins, with TLS. All processes are replaced while jobs are open. One has the embedded catalogue and is two days old, and one has etcd and SeaweedFS | 33 faults; 944 jobs; 146 reads of the old build's results | 37; 978; 186 |
+| the same | A record on 26 machines with a spare, a day old | 19 faults; 156 jobs | 22; 144 |
+| | In those four: tables and answers compared; of them, results of `rows`; loads that inherited; jobs that resumed from a checkpoint | 4,472; 252; 67; 32 | 4,434; 226; 59; 33 |
+| P58 | Packets are searched for tokens, ids, names and jobs' text. The record on 26 machines has no TLS, and is the control | none in the clear; 30,152 in the control | none; 23,678 |
+| P5, P26, P68 | Seats on 32 nodes: a restart, a kill, a blank disk, a silent node, a new leader, and two of those at once | 28 faults; 99 jobs | one spare that had prepared |
+| P9, P71 | Chains of `--like` through faults. Snapshots are removed in any order, and disks are emptied after that | 52 nights; 20 emptied disks | 51; 20 |
+| P20, P22, P25 | Backups, restores, drains and new racks in random order, on shared segments | 7 restores; 141 tables | 8; 119, but see below |
+| P46, P54, P72 | `rows` of 2e6 rows with a hub, in 160 MiB, exported to SeaweedFS in files of up to 52 MiB, through faults and restores. `leiden` begins from last night's labels | 11 nights; 54 faults; 27 tables | 1; 12; 3 |
+| P65 | Random expressions and aggregates through faults | four seeds, once the oracle was mended | 39 faults; 296 jobs |
+| P1 to P3 | Every graph algorithm on random graphs through faults | | 140 faults; 800 jobs |
+
+Single changes were checked on their branches. Those were 1,661 jobs of `cycles`, PageRank, betweenness and `sssp` with its parents, through 195 faults, and 189 loads of Delta and Iceberg tables beside their writers, each of which had one committed version.
+Two clusters that `estimate` had proposed lost a rack for good, and ended their 200 jobs within `--memory`. Those answers were checked only by `verify`.
+
+**No answer was wrong, nothing confirmed was lost, nothing leaked, and no data was left on a node.** Seats were filled as the manual says: one node built after a restart or a loss, and none for a new leader. Two things were broken:
+
+- **A leader that was cut off [called its successor's token wrong](bugs/cut-off-leader-calls-token-wrong.md) (P30, P41).** 15 of 20 commands with a new token failed. It answered nothing to the revoked one. That is mended.
+- **The audit's `lose_all_power_after_load` never ended.** It asked nodes with no leader for columns that they now make on demand. The fault is among the audit's defaults, but no short audit has it. It [has been replaced](changed-fault-tests.md#since-3bf79c57).
+
+### Work that the last check saw no end of
+
+These ran on a build from just before `3bf79c57`, without faults and with no limit of time. The four batches were drawn again from their seeds.
+
+| work | outcome |
+|---|---|
+| Three batches of `cycles` | All ended. 131 tables were right, 5 jobs failed rightly for a bad weight, and 14 were too hard for the oracle |
+| Betweenness on a grid, with a checkpoint at every other superstep | It ended after 1,329 s, and its 24 tables were right. Some jobs had over 6,000 supersteps |
+| A night with 60 PageRanks, beside 20 endless jobs and four newcomers | It ended after 141 s in 128 MiB, 161 s in 96 MiB, and 825 s in 72 MiB. No newcomer took over 75 s. Its tables were not compared |
+
+So every wait ended (P50), but **the shares are uneven where nothing fits beside the endless jobs.** In 72 MiB the night got one short pass in each turn, and the endless jobs then had 30 s or more.
+
+### What else was seen
+
+- An old client that was still waiting at the upgrade could not read a new result. For `leiden` it said to run the job again, where a new client is all that is needed.
+- A user's export to S3 was refused between the upgrade and `give-folder`, and a `load` could not repeat one of the old build. Both are documented. One export at the upgrade left 27 staged files in its hidden folder.
+- A named holder answered 404 four times: as its disk died, as a third copy was dropped, and twice as the job was being removed.
+- A killed process left one upload open, as the manual warns.
+
+The checker raised false alarms of its own, and mended each before it went on. It forgot a name after a refused repeat of its load, and so held jobs against the wrong snapshot. That record is not counted.
+It expected floats for wide decimals, and compared `BETWEEN` at two widths where DuckDB uses one. It downloaded an earlier batch over a later one, which is refused, so 47 reads after restores were not compared on the interim build.
+
+**Not checked:** AWS's own service, HTTPS to S3, Google's and Azure's stores, and lakes in a bucket; quotas, floods and hostile users; the dashboard, Python and Ray; `--keep-results` and the six hours' wait;
+a cluster that ages while it works; every promise of a time or a cost (P59, P60); and anything beyond 32 nodes or 1e7 edges.
+
+### Repeated after the last fixes
+
+The same check ran with new seeds on `26bb7f5b`, and again on the code of `7ccc29d7`, whose nodes keep a snapshot's holders for longer. **No answer was wrong, nothing confirmed was lost, nothing leaked, and no work failed to end.**
+
+| what | on `26bb7f5b` | on `7ccc29d7` |
+|---|---|---|
+| The four records | 87 faults; 1,531 jobs, of which 25 resumed from a checkpoint; 4,607 tables and answers | 90; 1,142; 34; 3,465 |
+| In those: results of `rows`; loads that inherited; reads of the old build's results; packets in the clear under TLS | 226; 49; 150; none | 154; 42; 158; none |
+| Commands with a new token, beside a leader that is cut off | 20, and none failed | the same |
+| 40 nodes lose a machine, two, or one and the leader, just as filters first use a column | | 38 faults; 93 jobs, of which 86 restarted; 31 downloads with another new column |
+| Seats on 32 nodes | 19 faults; 67 jobs; all eleven cases | 4 faults; 22 jobs; a spare, one that had prepared, a restart and a new leader |
+| Chains of `--like` | 55 nights; 16 emptied disks | 39; 16 |
+| Backups and restores in random order | stopped by a false alarm | 3 restores; 161 tables |
+| Large results of `rows` in SeaweedFS | 15 faults; 4 tables | 12; 3 |
+| Random expressions and aggregates | 21 faults; 98 jobs | 19; 98 |
+| Every graph algorithm on random graphs | 132 faults; 692 jobs | 140; 505 |
+| Loads of Delta and Iceberg beside their writers | 29 | 12 |
+| The audit on a cluster of 100 days, without hostile users, with the seed that had not ended | | 10 faults; 1,736 jobs done. Every rule was kept, and the replaced fault ended |
+
+The false alarm came from an older rig, which demanded that a coordinator on an old catalogue stop. P18 also lets the nodes give the writes back. The rig now demands one or the other, and with the same seed on `7ccc29d7` they were given back twice.
+
+These were seen again, and all are documented or harmless: exports refused before `give-folder`, batches refused while the embedded catalogue's disk was full, and one 404 from a holder whose disk had just died.
+On `26bb7f5b`, the upgrade with etcd came while fewer than six jobs were open.

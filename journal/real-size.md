@@ -1,7 +1,7 @@
 # Rehearsing the real size
 
 Phantom is meant for 3e9 vertices and 6e10 edges, and had never run above 5e9 edges. One attempt at that size costs most of what we can spend, so we rehearsed it three ways.
-**No whole night has ended at the real size.** [The third attempt](#the-third-attempt) loaded the graph, and finished 39 of the 200 jobs.
+**[The fourth attempt](#the-fourth-attempt) ended, with every answer right.** The sections before it tell how we got there.
 
 Each rehearsal is one run of `benchmarks/machines.py large`, on a [lifted graph](lifted-graph.md) with 20 edges a vertex, on virtual machines of 8 cores, 32 GiB and 24 GB of free disk.
 All had TLS, three members of etcd, `--slow-after 60` and `--lose-after 120`. A lost machine's processes are stopped, and never go on. The check ran beside the nodes.
@@ -185,3 +185,87 @@ of 32 cores would do in about 20 minutes if half busy. So memory sets the least 
 | the second load, with `--like` | 9 | 121 | 15.0 | 6.2 GB of input were not read again |
 
 So with one day of 365 replaced, `--like` saves only a fifth of the processor time. And the analysts' jobs hardly share passes.
+
+## The fourth attempt
+
+### First the tenth
+
+**Do the new load, the seats and the new passes hold at a node's real share of edges, on separate machines, and what do they gain there?** All of them have run only on graphs a hundredth as large,
+and a failure would cost the one attempt that we can afford. The tenth needs 16 machines of 8 cores and 400 GiB, so one host cannot hold it. It also gives the tenth's load and batch beside their aims of 85 and 140 s.
+
+They held: all 200 answers were right, with no epoch and no shunning. The machines cost 18 core-hours. The build was 4f8383b8 merged with a7f77eb8.
+
+| | 8b9936b1, on other machines | now |
+|---|---|---|
+| the load | 146 s | 128 s |
+| the batch | 206 s | **232 s** |
+| core-seconds, of which the load | 21,500 | 21,800 and 6,500 |
+| sent, in the load and after it | 572 GB in all | 169 and 397 GB |
+| the largest node's peak, of 26.8 GB | | 16.7 GB |
+
+Plain TCP gave a machine 250 to 360 MB/s, and 6% of all time was stolen. **We had expected betweenness's wide rounds to shorten the batch, and they were never used.** The scheduler gave that
+algorithm 8 lanes, for a pass of 221 s, and then ran five passes of one to three jobs. It had reserved one and a half times the memory that was used. Core numbers took 442 supersteps and 143 s.
+
+### Then the real size
+
+**With patience, seats and the cheaper load, does the night end rightly at 3e9 vertices and 6e10 edges, with one machine slowed and one destroyed, and what waits?** No PageRank has ended at this size,
+no machine has been lost at it, and fewer machines cannot hold the graph. We have 57 minutes of 128 machines, and expect 8 for the load and 20 to 30 for the batch. We stop after three minutes without progress.
+The machines have no rack labels, since with those the load still left no spare.
+
+**The night ended after 2,532 s, with all 200 jobs done and every one of their 2.6e11 rows right.** The aim of 20 minutes is missed by a factor of two. The build was 8d31eeb4 merged with 797fa459, so it lacked
+the segments, the dealing of wide rounds, and the rule that a slow node works on beside its spare's build. It is one run, and the machines cost 794 core-hours.
+
+| | |
+|---|---|
+| the machines | The median one lost 23% of the time that it wanted, a tenth of them over 39%, and the worst 64%. Plain TCP gave a barriered all-to-all 65 MB/s a machine |
+| the graph | 2,999,996,728 vertices and 56,531,697,402 edges. One copy is 573 GB |
+| the load, and the batch | 784 s and 1,748 s, which is 284 jobs an hour |
+| the check | a largest relative error of 2.2e-7, for 50,200 core-seconds. It ended 25 s after the last job |
+| the nodes' core-seconds | 501,000, of which the load took 115,000. Cores were 19% busy, or 27% with the tunnels and the check |
+| sent | 2,306 GB in the load, against 3,008 in the third attempt, and 7,651 after it. PageRank's messages were 3,494 GB of those, betweenness's 835, and checkpoints 577 a copy |
+| peak memory | 2,128 GB summed, and 18.5 on the largest node, of 25.8 allowed |
+| the fullest disk | 19 GB. 180 results were removed after their check, to make room |
+| reactions | 25 verdicts of slowness, 3 shunnings, 2 new epochs and 2 layouts after the load's. 44 jobs were restarted, all from a checkpoint |
+| the expected finish | second 2,045 at first, and 2,415 halfway |
+
+| second | |
+|---|---|
+| 3 | One machine was silent for a moment, so the load began again with a spare in its place |
+| 3 to 199 | Reading took 127 s, and the ids and their registering 67 |
+| 199 to 460 | Placement. Probing took 44 s and sampling 91, against 21 and 36 before. The search itself took 103 s |
+| 460 to 784 | Edges went to their blocks, and were packed and stored. Machine 64 had under two of its eight cores from second 266 on. When we looked, another machine was 94% idle |
+| 784 to 818 | That machine was shunned as the load ended. A spare took its seat in 33 s, and the others kept their layouts |
+| 818 to 981 | **Three passes stood at superstep 0.** For about a minute of that, nobody could reach one machine. Nothing restarted |
+| 1,060 | The planned slowing struck machine 64, which no longer had a seat. So it tested nothing, but the machine had been slowed as much by its host |
+| 1,124 to 1,214 | Machine 0 was stopped with its member of etcd, and then destroyed. It was given up after 42 s. **A second node was shunned in the same instant, at no price,** so there were two seats for one spare, and all 125 nodes built a new layout, in 48 s |
+| 1,214 to 1,854 | Searches, components, cores and betweenness. **No PageRank ran.** Two passes of betweenness held 13 GB a node to their ends, when each had one job left |
+| 1,854 to 2,532 | PageRank, in three passes. The heaviest began last, and ran alone for the final 342 s, at 13 to 22 s a superstep at first |
+
+We twice thought of stopping, at seconds 1,100 and 1,790, when 30 s a superstep of PageRank seemed to leave no chance. That guess was wrong: later lanes are far lighter than the first, and the scheduler's forecast was better than ours.
+
+What to mend, by what it cost:
+
+1. **Start the heaviest PageRanks first, and keep them running.** After the loss the scheduler resumed everything else before them. They use the links while the thin passes wait at barriers, so side by side the batch might have taken 1,200 s.
+2. **Reserve what a pass uses, and give it back as its jobs end.** The fullest node used 18.5 GB, and yet PageRank waited 640 s for memory.
+3. **A load has no way round one slow machine.** Machine 64 cost it 263 s by the leader's own count. Its price grows as fast as the waiting, so it is never shunned. A spare would have to take over its part alone.
+4. **A pass takes 60 to 160 s to begin.** We suspect the reshaping of its filters' columns, which asks every holder eight at a time and so waits for the slowest again and again. One node also dropped about 100 connections a minute as timed out. Neither was profiled.
+5. **Do not shun a node at a loss if that leaves too few spares.** It cost every survivor its layout, and that node was well again 92 s later.
+6. One round of betweenness went on for 1,061 supersteps, where the tenth's took 412. It may have been given up for memory and begun again, which is not logged.
+
+### The eighth
+
+**Does the scheduler now form groups by itself on 128 machines, what do they gain, and does a night without faults begin at most one epoch?** Only a model says so, and it was fitted to two runs. Stolen time among many machines
+is the whole cause, and one host cannot show it. So we run the eighth once on 128 machines of 4 cores, with default flags and every answer checked.
+
+**It formed five groups, began no epoch and shunned nobody, and all 200 answers were right.** The build was e7043591, with `--check-last`, and the machines cost 83 core-hours. The earlier build did not run on these machines,
+whose links were worse: plain TCP gave 49 MB/s, against 62 to 80 then.
+
+| | 32410fc1, on other machines and unchecked | now |
+|---|---|---|
+| the load | 132 s, and 337 GB sent | 99 s, and 245 GB |
+| the batch, for which the aim is 110 s | 261 s in one group, and 998 GB. With `--groups 4`, 177 s | 192 s, and 761 GB |
+| the batch's core-seconds | 43,800. With `--groups 4`, 32,100 | 40,400 |
+| new epochs | 16 in 16 minutes | none in 5, with 5 verdicts of slowness |
+| the first forecast of the batch | | 153 s |
+
+The model had said 189 s. Forming took 22 to 33 s, and 58 for one group. Passes again took some 20 s to begin: a search of four supersteps lasted 46 s.

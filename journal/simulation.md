@@ -101,3 +101,13 @@ refuse it and their callers panic. That took several checks which were missing: 
 vertex's index against its shard, a row's length against its vertex's degree, and a section's claimed size, which could ask for any
 amount of memory. With three of those taken out again the unguided cases fail at once. With them, a million guided cases each found
 nothing in batches of three widths, in sections or in containers (a456d14, seed 1).
+
+## Questions about one account
+
+`--questions` asks `vertex`, `edges --latest` and `result --top --by` through the usual storm. Rows are checked against plain lists, since the reference answers only jobs. Where times are equal many answers are right, so the check
+asks whether the rows can be shared out among the vertices that were named, by Hall's theorem.
+
+No answer was wrong. Seed 533 failed the first version of its end, which waited for `under_replicated` to be 0 and then took any machine away. A pack on another machine had rotted 20 s earlier, and nothing had read it. That is two
+losses, and the cluster rightly called one result lost. The second version took away the rotten machine, but then no answer ever came from a repaired copy. So after rot the scenario now leaves the scrub a minute, and takes away any machine.
+
+The scenarios that load real files do not all replay exactly: of twelve seeds, two took another course in one of three runs. The likely cause is that files' inodes and times travel in messages and records, whose lengths then vary.

@@ -53,3 +53,29 @@ the part of this one is two more timers a second on each node.
 
 Other programs that compete for the processor are not noticed. Spinning on every thread and reading the process's CPU time would
 show them, but on one host it cannot be told from the cluster's own nodes. A node with only a slow disk could go on computing.
+
+## The rules in full
+
+How long a node takes over a superstep says little: it may hold a hub, or be waiting for another. So heartbeats only
+raise a suspicion, and the verdict comes from measuring what the resource can do.
+
+| | suspected when | measured by | slow under |
+|---|---|---|---|
+| processor | its affinity or quota leaves it few cores, or a timer is late | its usable cores, times the share of 0.3 s in which it was not stopped, or of up to 3 s after a stall as long. Time in a run queue does not count against it | 30% of the median |
+| link | it has carried 16 MiB at a low rate | filling it for up to 0.2 s each way once the handshakes are over, with up to four other machines, and counting all of the node's bytes | 20% of the median, and 150 MB/s |
+| disk | writers wait for it a quarter of the time, and little is synced | up to eight synced writes of 2 MiB. All that the node had queued counts in its favour, and waiting for a thread or a core does not count against it | 20% of the median, and 50 MB/s |
+
+A measurement of the processor is waited for up to 20 s, so a machine that is stopped for seconds at a time is found too.
+A link that carries nothing but heartbeats while it is measured gets no verdict, since it may be cut.
+
+A suspect is first *screened*, which ends as soon as it shows enough speed. One that does not is *compared*: it is
+measured in full, at the same moment as a majority of other nodes. Three low comparisons in a row make it slow, or six if
+all nodes share one host. A good comparison of a processor cancels only one low one. So when every machine slows down, none is blamed. An idle cluster measures nothing, but a
+batch whose jobs times its snapshot's edges reach 10⁹ has every link and disk compared as it is submitted. A leader's first comparison
+of links is made twice, because one slow link can hold up the measurement of all the others.
+
+A node that is found well is not suspected for 2 s, or 5 s on one host. A processor earns that only with three good measurements in a row.
+
+The nodes of one machine share its link, so all are slow when one of them finds that it is, unless that one's processor is slow too. A slow disk or processor has the machine's other nodes measured at once.
+
+A slow node's passes are asked to save when it turns slow, or as soon as more is unsaved than 5 s and than their layouts take.

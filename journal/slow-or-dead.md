@@ -72,4 +72,32 @@ away, since on a night of an hour it saves nothing that matters. It stays becaus
 A hedge that is called off is not quite free: a layout that has begun runs to its end. So after that measurement it was made
 shyer. It waits 1.5 s instead of 1.25, and at least as long as the layout should take, and is not tried for a minute after any
 late heartbeat. In the starved run above it fired once. A review then found that a pass too large for the others was taken apart during
-a hedge, checkpoint and all; it now waits. [docs/fault-tolerance.md](../docs/fault-tolerance.md) has the final figures.
+a hedge, checkpoint and all; it now waits. [The earlier benchmarks](earlier-benchmarks.md#a-lost-machine-and-checkpoints) have the final figures.
+
+## The hedge gives way to a stop
+
+The hedge kept two attempts at one pass, which 25 files had to allow for. With [seats](seats.md) it also did harm: its second layout left the silent machine out, so every survivor built one although a spare was waiting.
+
+| option | a silent loss on the night of 15.8 s | |
+|---|---|---|
+| The hedge | 1.18 times, measured | Twice the memory, and nothing starts until the eviction if that is not free |
+| Wait for the failure timeout | about 1.6 times, since passes would run again after 9 s and not after 2.2 | It breaks the promise of 1.25 |
+| Stop at [the price](patience.md), as a slow node is given up | about 1.4 times, at a price of 5 to 8 s | At most twice the best choice, but it breaks the promise too |
+| **Stop at a quarter of the price,** without evicting | as the hedge, since that is 1.5 to 2 s there | Built |
+
+The last three rows are worked out from the first and from when each would stop waiting. A stop is the usual path of a lost node, so a spare takes the seat, and there is no second attempt to keep apart.
+
+**What it costs.** A pause of 1.5 to 8 s used to cost only its length. If it is over a quarter of the price it now costs the price too, so at worst five times its length. That happens once in 64 s at most,
+since a late heartbeat ends the rule for so long, and never to work whose price is over 32 s.
+
+### Measured without the hedge
+
+`phantom bench --nodes 16 --threads 2 --no-verify`, with and without `--kill-after` half of the batch and `--silently`, three times in turn at e7043591 on an idle machine of 32 cores. These answers were not verified.
+
+| no loss, s | fallen silent, s | ratio | running again after, s |
+|---|---|---|---|
+| 14.7 | 16.6 | 1.13 | 2.1 |
+| 12.4 | 14.5 | 1.16 | 2.0 |
+| 12.3 | 17.0 | **1.39** | 2.3 |
+
+So two rounds of three keep to 1.25 times. With the hedge four of five did, and the worst took 1.38 times.

@@ -32,3 +32,6 @@ something is waited for, which is another question. The hedge is the largest thi
 
 **A wrong guess.** The first invariant said that every member of an attempt computes, except in a load. The simulation soon showed a sum on a node that only stores. That is as meant, since a sum runs
 where its pieces are.
+
+**Nor with seats.** The hedge and two standings have gone, and the circle of imports between the leader and its sessions. Seats came. The same files had 4,706 lines before and have 4,848, without `runs/`, where
+the hedge lost about 90 and seats added more. An estimate of 2,200 was far off: most of what is left is evidence about one kind of fault each, such as cuts, hung disks, quarantines, crashes and absences, and goes only with its behaviour.

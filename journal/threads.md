@@ -34,3 +34,8 @@ which `for_each`, the superstep loop and PageRank's gather check between tasks. 
 | cnr-2000 on 4 × 8, and twice on 1 × 32 | 5.1; 4.1, 4.1 | 4.9; 4.6, 4.1 |
 
 The scheduler formed different passes in each run on rough, which hides a difference of a few percent. The night of 1,000 nodes was not run again. By the limit it takes at most 11,000 threads.
+
+## Which threads are kept free
+
+The HTTP port has its own thread so that no request stands in line before a superstep's messages. Of the T + 2 that run work, each only while it computes, one is kept from loads that read their input,
+and half of the rest from any one mount or bucket. Of the T + 4 that wait for the disk, one is kept for measuring it, one for looking up hosts' names, and one from the store's writes.

@@ -10,14 +10,14 @@ Its final tree is 36d760e2, which is in this history but is not applied. `git di
 - [Slow nodes restarted work for ever](price-of-shunning.md).
 - [Layouts were dropped unused, and one slow machine divided the ring](planning-a-real-night.md#what-the-real-sizes-batch-showed).
 - Each change of voters had the stamp sent to every node again. On 1,000 nodes that was up to 361,000 orders in 20 s, and 190 sound nodes were evicted.
+- [A load that sends on all links at once](all-links-at-once.md), and keeps its edges until they are placed.
 - [The third attempt at the real size](real-size.md#the-third-attempt).
+- [Quicker betweenness, smaller state of passes, and hints to prefetch](batch-profile.md).
 
 ## Left there
 
 | what | its record in 36d760e2 |
 |---|---|
-| A load that sends on all links at once, and keeps its edges until they are placed | `journal/all-links-at-once.md` |
-| Quicker betweenness, smaller state of passes, and hints to prefetch | `journal/batch-profile.md` |
 | New names for types that shared one | `journal/circles-and-names.md` |
 | Benchmarks of a year of payments, of many nodes and of narrow links | `journal/a-year-of-payments.md`, `journal/many-nodes-on-one-host.md` |
 | A shorter manual with a tutorial, and the number 0.2.0 | `docs/`, `CHANGELOG.md` |

@@ -39,7 +39,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 ## Progress and memory
 
 - With 16 endless jobs, no turn was given for seven minutes. Resuming a betweenness of 100,000 samples took 58 s, which the budget for turns may charge to the whole cluster.
-- Searches waited 20 to 123 s in scarce memory, before [long passes left them room](bugs/short-search-waits-for-memory.md). One still waits beside a job that alone leaves none, and beside [endless jobs that have joined a short one](bugs/short-first-job-takes-room-of-search.md).
+- Searches waited 20 to 123 s in scarce memory, before [long passes left them room](bugs/short-search-waits-for-memory.md). One still waits beside a job that alone leaves none.
 - A node with little memory that was the whole second rack once failed a load.
 - A job that is stopped at the memory limit as it resumes, and a divided pass of an outside algorithm that cannot be narrowed, [start from superstep 0](../docs/recovery.md#limits).
 - [A hung mount](bugs/hung-mount-costs-minutes.md) holds work up for 10 to 60 s.
@@ -55,8 +55,6 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Seen since 32410fc1
 
-- `summary` refuses a decimal in `by` as "a float".
-- `sum(a * 1.50)` has one place fewer than in DuckDB, with the same value. `stddev` of values near the largest float is NaN.
-- Two live clones of one coordinator can stop the survivor with "gone back", as in two of four runs. Nothing was lost.
-- Sums, `min` and `max` of decimals of over 38 digits fail. A type error between aggregates, such as `max(ts) * 2`, fails when the job runs, not at `submit`.
-- A versioned bucket keeps the copies of tables that were set aside, as older versions.
+- Sums, `min` and `max` of decimals of over 38 digits fail.
+- With a machine of six restarted every 12 s, on a host with several times as much work as cores, a batch of 207 s had not ended after 1,038 s. It saved nothing in its first ten attempts, and then gained ground slowly, to superstep 223 of 400. A quiet host has not been tried since.
+- On that host [a large batch over one link of 4 Mbit/s](bugs/slow-link-never-takes-batch.md) again had not been taken after 170 s.

@@ -106,3 +106,29 @@ disks of their own sync side by side, which was not measured. No pass waits for 
 - If the last voter dies, machines that return cannot take its place without the operator.
 - A blank catalogue whose first machines are new is a new cluster for all that anyone can tell, until old ones call.
 - The two `tail.rs` stay where they were. One is a file format of the node's disk and the other the catalogue's digests, and neither crate may know the other.
+
+## The finer rules
+
+A node that is away loses its vote, if those that remain have half of the votes, and regains it when it has caught up. So a cluster can lose its machines one after another, down to the last.
+Usually the vote goes after a failure timeout. If the others would have no majority after losing one more rack or machine, it goes at the first write that the node misses. Five machines or more
+first allow 2 s for a restart, if no write waits for it.
+
+An empty disk vouches for nothing. If half of the voters are empty, such as one machine or one rack of two, they may have gone on alone and given their votes to new machines. So the leader waits
+for any such machine to call, or for `accept-loss`, unless the other half still has its leases.
+
+The embedded store has the same rules, but it is old only if the coordinator's own disk is. So only that machine's old or empty disk counts against it, unless the catalogue has been seen
+to go back, or was last led on another machine or in another folder. If the coordinator has a machine to itself, a majority is therefore enough after a power cut, and two of four go on like any other half.
+A lease counts only if the coordinator has restarted in the very same folder, with no reboot. A copy of that folder needs a majority, whatever its machine's name and path.
+With either store, a new cluster answers only `status` until a node has joined.
+
+No store deposes a leader whose catalogue is embedded. So if it has been paused, or out of reach of more than half of the voters, for half a failure timeout and 5 s, it may have been
+replaced, and its reads wait as writes do. A node that has ended or is paused is not out of reach, as long as its machine answers. It may have been restarted on another port, so a
+successor also calls the address at which the catalogue was last led. The reads of a leader there then wait, unless half of the voters are with it. Once the voters have vouched for the successor, the
+old leader's `/readyz` fails. A leader that may have been replaced calls no token wrong, but has its client try again.
+
+- A keeper that fails or is silent for 2 s is replaced. One must have the write however slow they all are.
+- A keeper reads its tail again after every 20 s of rest. If it finds damage, it is sent a new copy, and counts for no write until it has that.
+- A tail takes 128 MiB and up to three times the catalogue, compressed. Neither the copy nor the writes may take over a quarter of the disk's free space. A keeper that logs
+  `cannot keep a copy of the catalogue` has another appointed beside it, and asks for a new copy as soon as it has room.
+- Whenever a coordinator gives up a state of the catalogue for another, it first saves that as `CLUSTER-STAMP.backup` in its folder, unless it had confirmed nothing. The log names the file. That happens when etcd has forgotten a restore, which is
+  then made again, and when etcd ends with writes of which no client was told. It also happens when the last leader finds etcd empty, or led by another. If the cluster has gone on, the file is not needed.

@@ -47,6 +47,10 @@ COMPUTING_PACKAGES = {"simulation", "algorithms"}
 
 def lints() -> list[Stage]:
     clippy = "cargo clippy --target-dir target/clippy --workspace --all-targets -- -D warnings"
+    # No other crate has code that depends on the feature `lake`.
+    without_lake = (
+        "cargo clippy --target-dir target/clippy -p phantom-lake --no-default-features -- -D warnings"
+    )
     eslint = "eslint --config scripts/eslint.config.cjs crates/server/dashboard"
     return [
         Stage("lint rustfmt", shlex.split("cargo fmt --all --check"), cores=0),
@@ -57,7 +61,7 @@ def lints() -> list[Stage]:
             "lint eslint", shlex.split(eslint), cores=0, environment={"NODE_PATH": ".cache/node/node_modules"}
         ),
         Stage("lint licences", ["scripts/check-licences"], cores=0),
-        Stage("lint clippy", shlex.split(clippy), cores=0),
+        Stage("lint clippy", ["sh", "-c", f"{clippy} && {without_lake}"], cores=0),
     ]
 
 

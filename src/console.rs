@@ -38,6 +38,11 @@ impl Console {
         }
     }
 
+    /// As [`answer`](Self::answer), for one so long that only the form which is printed should be made.
+    pub fn answer_with<T: Serialize>(&self, value: impl FnOnce() -> T, text: impl FnOnce() -> String) {
+        if self.json { self.answer(&value(), "") } else { self.answer(&(), text()) }
+    }
+
     /// Ends a command that did its work, which is a success only if its answer was written.
     pub fn succeed(&self) -> ExitCode {
         let Some(error) = self.unwritten.get() else { return ExitCode::SUCCESS };

@@ -38,6 +38,17 @@ pub fn parse_limit(text: &str) -> Result<u64, String> {
     })
 }
 
+/// Reads `10Gbit` or `500MB`, either of which may end in `/s`, as bytes a second. `Gb` is refused, since it is written for both.
+pub fn parse_rate(text: &str) -> Result<f64, String> {
+    let text = text.strip_suffix("/s").unwrap_or(text);
+    let bits = text.strip_suffix("bit").or(text.strip_suffix("bps"));
+    let rate = match bits {
+        Some(number) => parse_size(&format!("{number}B")).ok().map(|bits| bits as f64 / 8.0),
+        None => parse_size(text).ok().filter(|_| text.ends_with('B')).map(|bytes| bytes as f64),
+    };
+    rate.ok_or_else(|| "expected bits or bytes a second, such as 10Gbit or 500MB".into())
+}
+
 /// Writes `1,234,567`.
 pub fn count(number: u64) -> String {
     indicatif::HumanCount(number).to_string()
@@ -70,6 +81,17 @@ mod tests {
         }
         for text in ["", "0", "-1G", "G", "1X", "1Gx", "inf"] {
             assert!(parse_size(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_rate_must_say_whether_it_is_in_bits_or_in_bytes() {
+        for (text, bytes) in [("10Gbit", 1.25e9), ("200 Mbit/s", 25e6), ("1Gbps", 125e6), ("500MB/s", 500e6)]
+        {
+            assert_eq!(parse_rate(text), Ok(bytes), "{text}");
+        }
+        for text in ["", "10", "10G", "10Gb", "10Gb/s", "10GBps", "0Gbit", "bit"] {
+            assert!(parse_rate(text).is_err(), "{text}");
         }
     }
 

@@ -3,16 +3,19 @@
 import itertools
 import math
 import time
+from collections import defaultdict
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from random import Random
 
 from ..client import until
+from ..copies import object_of
 from ..early import EarlyBatch
 from ..inputs import Dataset
 from ..testbed import network
 from ..testbed.cluster import FAILURE_TIMEOUT
 from ..testbed.machine import Machine
+from ..testbed.stock import blobs_of
 from . import disks, links, processes
 from .fault import Target, again_and_again
 from .power import look_for_survivors, powered_off
@@ -132,16 +135,35 @@ def _stutter(target: Target, machines: list[Machine]):
 
 @contextmanager
 def lose_all_power_after_load(target: Target):
-    """Strikes when the first job is done. Two machines must then have the snapshot, with every column."""
+    """Strikes when the first job is done. Two machines must then have the snapshot, with every column.
+
+    Nodes make a column from the stored splits only for a leader, so those are looked for on the disks.
+    """
     workload = target.workload
+    machines = target.cluster.machines
     with _early_batch(target, "padded") as (early, _):
         early.has_news.wait()
         job = early.first_done
-        blobs = workload.copies.blobs_of_snapshot(job, early.columns) if job else []
-        sample = target.random.sample(blobs, min(len(blobs), 100))
-        with powered_off(target.cluster.machines):
+        keys = workload.copies.blobs_of_snapshot(job, []) if job else []
+        sample = target.random.sample(keys, min(len(keys), 100))
+        snapshot = object_of(keys[0]).rpartition("-")[0] if keys else None
+        stored = _holders_of_pieces(snapshot, machines)
+        with powered_off(machines):
+            left = _holders_of_pieces(snapshot, machines)
+            for piece in sorted(stored):
+                workload.record.write("survivors", job=early.graph, blob=piece, holders=sorted(left[piece]))
             yield
-            look_for_survivors(target, [(job, blob) for blob in sample], target.cluster.machines)
+            look_for_survivors(target, [(job, blob) for blob in sample], machines)
+
+
+def _holders_of_pieces(snapshot: str | None, machines: list[Machine]) -> defaultdict[str, set[str]]:
+    """By each blob of a snapshot's ids, edges and splits, the machines whose disks have it."""
+    holders = defaultdict(set)
+    for machine in machines:
+        for name, shard, piece in set().union(*map(blobs_of, machine.nodes)):
+            if name.rpartition("-")[0] == snapshot:
+                holders[f"{name}-{shard}-{piece}"].add(machine.name)
+    return holders
 
 
 @contextmanager

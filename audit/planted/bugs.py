@@ -21,8 +21,8 @@ class Bug:
 # A load refuses a message that is handed to it twice, and then no job would run.
 MARK_PASSES = Edit(
     "crates/node",
-    "$run.exchange(&$graph.peers, Channel::Work)",
-    "$run.exchange(&$graph.peers, Channel::Properties)",
+    "$run.exchange(&$graph.peers, Channel::Work); let $attempt = Attempt::",
+    "$run.exchange(&$graph.peers, Channel::Properties); let $attempt = Attempt::",
 )
 
 # In every eighth superstep of a pass, each bundle of work messages is sent twice.
@@ -127,7 +127,7 @@ HOLD_ANSWERS = Edit(
 # The loss of a node stops the passes of every group.
 INTERRUPT_EVERY_GROUP = Edit(
     "crates/coordinator",
-    "self.interrupt(|$attempt| $attempt.group.overlaps($nodes) ||",
+    "self.interrupt(|$attempt| $attempt.group.overlaps(&$nodes) ||",
     "$0 true ||",
 )
 

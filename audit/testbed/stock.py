@@ -10,7 +10,7 @@ import threading
 import time
 from collections import Counter, defaultdict
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -23,6 +23,8 @@ NUMBERS_IN_AN_ENTRY = 8
 
 Shard = tuple[str, int]
 """An object, named as at the start of its blobs' names, and the number of one of its shards."""
+Blob = tuple[str, int, int]
+"""The same, and the number of a piece of that shard."""
 
 
 class Pack(NamedTuple):
@@ -140,7 +142,20 @@ class Stock:
         )
 
 
+def blobs_of(node: Process) -> set[Blob]:
+    """All that the tables of a node's packs list now."""
+    blobs: set[Blob] = set()
+    for pack in (node.folder / "data").glob("*.pack"):
+        with suppress(FileNotFoundError):
+            blobs |= blobs_in(pack)
+    return blobs
+
+
 def shards_in(pack: Path) -> set[Shard]:
+    return {(name, shard) for name, shard, _ in blobs_in(pack)}
+
+
+def blobs_in(pack: Path) -> set[Blob]:
     """None, if the pack has rotted so that its table makes no sense."""
     with open(pack, "rb") as file:
         table_end = file.seek(0, os.SEEK_END) - FOOTER.size
@@ -152,8 +167,12 @@ def shards_in(pack: Path) -> set[Shard]:
             return set()
         file.seek(table_end - size)
         numbers = list(_varints(file.read(size)))[1:]
-    entries = zip(*(numbers[field::NUMBERS_IN_AN_ENTRY] for field in range(4)), strict=False)
-    return {(f"{KINDS[kind]}-{run}-{number}", shard) for kind, run, number, shard in entries if kind < 3}
+    entries = zip(*(numbers[field::NUMBERS_IN_AN_ENTRY] for field in range(5)), strict=False)
+    return {
+        (f"{KINDS[kind]}-{run}-{number}", shard, piece)
+        for kind, run, number, shard, piece in entries
+        if kind < 3
+    }
 
 
 def _varints(encoded: bytes) -> Iterator[int]:

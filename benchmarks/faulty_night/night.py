@@ -15,7 +15,12 @@ from .fleet import Fleet
 
 READ_EVERY = 1.0
 # The cluster's reactions that are counted, and the coordinator's words for each.
-REACTIONS = {"epochs": "a new epoch begins", "layouts": "a layout is built", "shunned": "is shunned"}
+REACTIONS = {
+    "epochs": "a new epoch begins",
+    "layouts": "a layout is built",
+    "mendings": "a layout is mended",
+    "shunned": "is shunned",
+}
 
 
 @dataclass

@@ -63,6 +63,13 @@ class Host:
         seconds = time.monotonic() - began
         return answer, Cost(seconds, sum(map(cpu_seconds, nodes)) - spent, sum(map(peak_mebibytes, nodes)))
 
+    def time_query(self, query: str) -> Cost:
+        """What a statement costs DuckDB."""
+        began = time.monotonic()
+        spent = time.process_time()
+        self.db.sql(query)
+        return Cost(time.monotonic() - began, time.process_time() - spent)
+
     def generate(self, rows: int, *flags: object) -> None:
         self.run("generate", "--model=payments", "--fraud", "--edges", rows, "--out", self.data, *flags)
         self.db.sql(f"CREATE TABLE accounts AS FROM '{self.data}/vertices/*.parquet'")

@@ -8,6 +8,8 @@ from . import oracle
 from .host import Host, Job
 
 JOBS_OF_AN_ANALYST = 5
+DAYS_A_YEAR = 365
+ROWS_AN_ACCOUNT = 77
 
 
 def jobs_of(host: Host) -> list[Job]:
@@ -25,6 +27,22 @@ def submit(host: Host, graph: str, *flags: object) -> Job:
         flush=True,
     )
     return dict(batch)
+
+
+def by_kind(host: Host, rows: int) -> None:
+    """Runs a year's night in one group, and then each kind of its jobs by itself."""
+    host.generate(rows, "--days", DAYS_A_YEAR, "--vertex-count", rows // ROWS_AN_ACCOUNT)
+    host.run("load", "year", *host.tables(host.data / "edges"))
+    ids = {job["name"]: job["id"] for job in submit(host, "year", "--groups=1")["jobs"]}
+    kinds: dict[str, list[Job]] = {}
+    for job in jobs_of(host):
+        uses = {alias: ids[name] for alias, name in job.get("uses", {}).items()}
+        kinds.setdefault(job["name"].split("-")[0], []).append(job | {"uses": uses})
+    for kind, jobs in kinds.items():
+        _, cost = host.measure("submit", "year", host.batch(jobs), "--wait", "--groups=1")
+        report = host.run("report")
+        sent = f"{report['bytes_sent'] / 1e6:.0f} MB sent, {report['passes']} passes"
+        print(f"  {len(jobs)} {kind} ({jobs[0]['algorithm']}): {cost}, {sent}", flush=True)
 
 
 def export_and_check(host: Host, batch: Job, tables: list[object], verified_analysts: int) -> None:

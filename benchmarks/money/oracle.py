@@ -68,8 +68,10 @@ def cycles(db: Database, job: Job) -> None:
             WHERE source NOT IN (SELECT source FROM rings);
             INSERT INTO rings SELECT source, members FROM paths WHERE last = source""")
     vertex = "unnest(members)" if job.get("members") else "source"
-    db.sql(f"""CREATE OR REPLACE TABLE expected AS SELECT id, min(length) AS length
-        FROM (SELECT {vertex} AS id, len(members) AS length FROM rings) GROUP BY id""")
+    origin = ", source AS origin" if job.get("members") else ""
+    db.sql(f"""CREATE OR REPLACE TABLE expected AS SELECT DISTINCT ON (id) id, length {origin}
+        FROM (SELECT {vertex} AS id, len(members) AS length, source FROM rings)
+        ORDER BY id, length, source""")
 
 
 SOLVERS = {solver.__name__: solver for solver in [aggregate, degree, summary, temporal_reach, cycles]}
@@ -81,7 +83,9 @@ def check(db: Database, job: Job, result: Path) -> None:
     wrong = ["found.id IS NULL"] + ["expected.id IS NULL"] * (not has_all)
     for name in db.table("expected").columns[1:]:
         ours, theirs = f"found.{name}", f"expected.{name}"
-        is_close = "FALSE" if name == "time" else f"abs({ours} - {theirs}) <= 1e-9 * abs({theirs})"
+        is_close = (
+            "FALSE" if name in ("time", "origin") else f"abs({ours} - {theirs}) <= 1e-9 * abs({theirs})"
+        )
         is_empty = f"expected.id IS NULL AND {ours} = 0" if has_all else "FALSE"
         wrong.append(f"({ours} IS NOT DISTINCT FROM {theirs} OR {is_close} OR {is_empty}) IS NOT TRUE")
     differences = db.sql(f"""FROM '{result}/*.parquet' found FULL JOIN expected ON found.id = expected.id

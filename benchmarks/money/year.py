@@ -5,16 +5,15 @@ from datetime import date, timedelta
 from . import night
 from .host import Host
 
-DAYS = 365
+DAYS = night.DAYS_A_YEAR
 FIRST_DAY = date(2026, 3, 1)
 
 # A network of 3e9 accounts carries 2.3e11 payments a year.
-ROWS_AN_ACCOUNT = 77
 
 
 def run(host: Host, rows: int, nights: int, verified_analysts: int) -> None:
     days = DAYS + nights - 1
-    host.generate(rows * days // DAYS, "--days", days, "--vertex-count", rows // ROWS_AN_ACCOUNT)
+    host.generate(rows * days // DAYS, "--days", days, "--vertex-count", rows // night.ROWS_AN_ACCOUNT)
     lake = host.folder / "payments"
     for file in sorted((host.data / "edges").iterdir()):
         host.db.sql(f"""COPY (SELECT *, ts::TIMESTAMP::DATE AS day FROM '{file}')

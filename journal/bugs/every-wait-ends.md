@@ -7,7 +7,7 @@
 
 **Cause.** Only work that lacked memory could hold the one reservation, and only its holder ever had anything suspended for it.
 
-**Fix.** One rule, which [recovery.md](../../docs/recovery.md#every-wait-ends) states. `scheduler/ages.rs` ages all that waits without asking why.
+**Fix.** One rule, which [the manual](../../docs/groups.md#every-wait-ends) states. `scheduler/ages.rs` ages all that waits without asking why.
 `claims.rs` serves what is due ahead of all else, and `suspension.rs` chooses the passes, has them save, and stops them. The time slice is gone. Twelve
 passes on a node is now a limit for every way of starting one but an express.
 

@@ -37,4 +37,8 @@ A smaller group is struck less often, so a trial build gave a load, from its six
 It was not kept. It gains where nodes share their cores, and on machines of their own a third of them need three times as long, which undoes most of the gain. It also puts a whole snapshot in two machines' memory and on their disks, so it cannot serve
 a load that is long enough to meet so many faults.
 
+**With [stored ids](../resuming-a-load.md).** Six nodes of one thread loaded 5e7 edges in 12.8 s, and one restarted every 1.8 s. The load had not ended after 52 restarts, and the attempts that we read never got as far as its ids.
+When nodes restart in turn, the next to go has read a third of the input, since it took a share at each of the last five losses. Reading that again took 1.0 to 1.3 s of an attempt's 1.7, and registering needs 0.9 more.
+So the read edges themselves would have to be stored on two machines, and after them each shard's, in steps of under a second. That is a second pipeline, and was not built.
+
 **Test.** `a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its_search`. For what is left, `tests/sandboxed/test_faults_outpace_a_load.py` is expected to fail.

@@ -1,6 +1,6 @@
 # With every disk full, a confirmed write had no tail
 
-**State:** mended, within a reserve. **Found by** a review of the known limits, and shown in the simulation.
+**State:** mended. **Found by** a review of the known limits, and shown in the simulation.
 
 **How it showed.** A batch was taken while no node had room. The store forgot it, and the coordinators exited, since no keeper could give it back (P14).
 
@@ -22,11 +22,19 @@ The first attempt went by heartbeats alone. It let a large batch in on the stale
 | A reserve of a fixed share of the disk | Every small cluster would write megabytes of zeros that it never needs |
 | **A reserve that grows with the catalogue** | Chosen. The leader asks for each record's size and 2 KiB more, which is enough to end it and remove it. The limit is one file of the tail, 4 MiB |
 
-**What is left.** A removal, cancellation, revocation or failure is still confirmed without a tail if some thousands of writes have freed nothing, if every keeper that had a reserve is down, or behind a write that is larger than the
-reserve. If the store is then lost before there is room, the coordinators stop, and nothing is deleted (P18). `--abandon-term` gives up just those writes.
+**Beyond the reserve.** A removal, cancellation or revocation was still confirmed without a tail if some thousands of writes had freed nothing, if every keeper that had a reserve was down, or behind a write that was larger than the
+reserve. A larger reserve ends only the first. So the second option above was taken as well: such a request is carried out and deletes on its stamp, but is answered only once a keeper has it (`leader/changes.rs`).
+It was a wrong guess that every read must then wait. Only one answer passes for a success, which is `not_found` to a later try of a command on a job, and only that waits. The room that a removal frees lets the next try's stamp
+be kept, so `rm` of anything large still succeeds. Every request that writes is now confirmed by a keeper's word.
+
+A removal does not ask for a base, as an addition does. A new leader on full disks cannot send one, and no node can say that its old one is whole, so `rm` would never succeed there.
+
+**What is left.** Listings show such a removal, or a job's failure, before it is kept. If the store is lost before there is room, the coordinators stop, and nothing is deleted (P18). `--abandon-term` then gives up only writes that
+no command had confirmed, and the failed job runs again.
 
 **Test.** In `testing/simulation/tests/simulation/forgetting.rs`: `full_disks_take_only_the_batches_that_they_can_give_back`, `a_batch_that_no_keeper_has_taken_is_not_confirmed` and
 `a_new_leaders_removal_on_full_disks_is_given_back`. `tests/sandboxed/test_full_disks_write_has_no_tail.py` has real disks, and fails on the build before. `so_are_any_number_of_removals` makes a thousand, and failed with the fixed reserve.
+`a_removal_that_no_keeper_has_is_carried_out_but_not_confirmed` covers what lies beyond any reserve.
 
 **Cost.** Up to 4 MiB on each keeper's disk, and a second write for a batch of over 32 KiB. No work is taken or ends while no disk has four times the catalogue's size free for a base that is due.
 Unless two keepers have 64 MiB free, every machine becomes one. The simulation's `keepers_on_bad_disks` required a batch to be confirmed on full disks, which was this bug. It now allows a refusal while no node is well.

@@ -1,6 +1,6 @@
 # A user can load a closed column from a load root
 
-**State:** mended for the operator's snapshots. **Found by** the check of the promises (P57, P70).
+**State:** mended. **Found by** the check of the promises (P57, P70).
 
 **How it showed.** The operator's input lay in a `--load-root`. A user to whom a column was closed loaded the same files, and read it from her own snapshot.
 
@@ -21,9 +21,12 @@ Each grant is judged by itself, so revoking a wider one cannot uncover a pretenc
 | Keep only whether the files were in a root | It says nothing of a root that is added later |
 | Keep every file | The record would grow with the table. Over 64 folders are joined instead, unless that takes in a root, and over 1,024 in any case |
 | Refuse to start with a root that holds a closed column | One flag would stop the night, and the grant can be changed only while a coordinator runs |
-| Refuse a user's `--except` too | All her files lie in a root, so she could close nothing, even after deleting them |
+| Refuse every `--except` of a user's | All her files lie in a root, so she could close nothing, even after deleting them |
 
-**What is left.** A copy, a hard link or a bind mount in a root is a public file like any other. A user's `--except` does not protect her files. A snapshot of an earlier release is judged by the paths that its load spelled,
+**A user's own grant** is judged by whether she could load the same paths now, which is the check that admits any load. It is refused until those of the closed column's table are gone, and a load of hers is refused while
+a grant of hers would close any of its columns. A mount that hangs holds up only her own grant, and she can still revoke. A grant from an earlier release stays.
+
+**What is left.** A copy, a hard link or a bind mount in a root is a public file like any other. So is a file that a user has moved within the root. A snapshot of an earlier release is judged by the paths that its load spelled,
 so a link from outside into a root is missed until it is loaded anew. A grant is accepted if a root that was added later reaches the files only through a link, but her loads are refused then too.
 
 **Test.** `tests/sandboxed/test_load_root_opens_closed_columns.py`.

@@ -27,6 +27,10 @@ An old leader that reaches the nodes' machines, but that its successor cannot re
 The name is written only once the voters have vouched, or a clone's second start would pass. A leader with another lock draws a stamp before any lease, or the original could be restarted and use the clone's leases.
 After a reboot leases count for nothing, which costs little, since they last 16 s. The tests are in `cluster/tests/restores.rs` and `tests/sandboxed/test_replaced_coordinator_still_answers.py`.
 
+**The survivor of two live clones** sometimes stopped with "gone back". Of the four ways in which the nodes and the end can fall to two clones, one did so: the nodes move to the clone, which then ends.
+The original had drawn its stamp for lost touch, which no node ever got. The clone's writes do not follow from that stamp, and a leader gives up only the stamps of earlier terms. A restart mended it, so
+such a leader now leads again in a new term, as that restart would. Its own state is saved as a backup first. The sandboxed test has all four ways.
+
 **Tokens.** The old leader still called its successor's tokens wrong, which ends a user's command, and it answered `/readyz`. It now calls no token wrong while it is out of touch. `/readyz` fails only once a successor
 says that the voters have vouched for it. Failing it whenever touch is lost was rejected: clients then find no leader for `status` and `accept-loss` when most machines are merely off.
 

@@ -8,4 +8,5 @@
 
 **The fix to try.** Keep it if any job that may join is. That has not been tried.
 
-**Test.** None. An attempt to show it in the scheduler's model did not reach the case.
+**Test.** `so_do_those_that_join_the_pass_of_a_short_job` in `crates/coordinator/src/cluster/tests/waits.rs` is expected to fail. The short jobs must be an earlier batch, since within one an endless job leads.
+The model shows it at about a quarter of the sizes of memory that hold one to five PageRanks beside the search.

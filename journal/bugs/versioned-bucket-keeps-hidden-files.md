@@ -8,11 +8,13 @@
 [tombstone](late-removal-takes-marker.md) before it is removed.
 
 **Fix.** Hidden files and the marker are removed by their versions. Such a request cannot hit a later marker, so it needs no tombstone. If it is refused, the plain way follows.
+The copies of a table that is set aside were at first spared, since they are named like a table's files. They go by their versions too.
 
 | option for the marker in other buckets | |
 |---|---|
 | Give each marker other bytes, and so another tag | Programs that load every file under a prefix, and earlier releases, expect it to be empty |
 | Remove it plainly, and have a successor wait | A frozen publisher could then take the marker of an export that has succeeded |
+| Tell markers apart by their tags, and remove one by its own | Every empty object has the same tag, also if it is one part of an upload. S3 has a condition on time only for directory buckets |
 | **Keep the tombstone** | It is never empty, so a trigger can tell it from a marker |
 
 **Test.** The three tests of versioned buckets in `python/tests/test_s3_services.py` and `test_s3_late.py`.

@@ -133,12 +133,20 @@ def from_json(rows: Sequence[Mapping[str, Any]], kinds: Mapping[str, str]) -> pa
 
     def column(name: str) -> pa.Array:
         arrow_type, read = readers[kinds[name]]
+        values = [row[name] for row in rows]
+        if kinds[name] in ("date", "timestamp") and _have_usual_years(texts := pa.array(values, pa.string())):
+            return texts.cast(arrow_type)
         # A decimal of over 15 significant digits is printed as its digits.
-        if read is float and any(isinstance(row[name], str) and row[name][-1].isdigit() for row in rows):
-            return pa.array([None if row[name] is None else Decimal(str(row[name])) for row in rows])
-        return pa.array([None if row[name] is None else read(row[name]) for row in rows], arrow_type)
+        if read is float and any(isinstance(value, str) and value[-1].isdigit() for value in values):
+            return pa.array([None if value is None else Decimal(str(value)) for value in values])
+        return pa.array([None if value is None else read(value) for value in values], arrow_type)
 
     return _with_pandas_types(pa.table({name: column(name) for name in kinds}), ids=2)
+
+
+def _have_usual_years(texts: pa.Array) -> bool:
+    """Whether Arrow can read all of some printed dates or times, which is far quicker."""
+    return bool(pc.all(pc.match_substring_regex(texts, r"^[12]\d{3}-")).as_py())
 
 
 def _since_1970(text: str, unit: timedelta) -> int:

@@ -3,11 +3,11 @@
 from __future__ import annotations
 
 import abc
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from typing import TYPE_CHECKING, Any, Literal
 
 from .jobs import Job
-from .options import Direction, Scope, ScopeWithSources, Sources, as_dict
+from .options import Direction, Frame, Scope, ScopeWithSources, Sources, as_dict, listed
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -51,17 +51,32 @@ class Algorithms(abc.ABC):
         """`id` and strongly connected `component`, which is named by its smallest id."""
         return self._run("scc", scope)
 
-    def degree(self, *, weight: str | None = None, **scope: Unpack[Scope]) -> Job:
-        """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`. A `weight` adds their sums."""
-        return self._run("degree", scope, weight=weight)
+    def degree(
+        self, *, weight: str | None = None, sources: Sources | None = None, **scope: Unpack[ScopeWithSources]
+    ) -> Job:
+        """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`. A `weight` adds their sums.
+
+        With `sources`, only those have a row.
+        """
+        return self._run("degree", scope, weight=weight, sources=sources)
 
     def triangles(self, **scope: Unpack[Scope]) -> Job:
         """`id`, its number of `triangles`, and its local clustering coefficient `lcc`."""
         return self._run("triangles", scope)
 
-    def sssp(self, sources: Sources | None = None, *, weight: str, **scope: Unpack[ScopeWithSources]) -> Job:
-        """`id` and `distance`: the least sum of `weight` from any source, for the vertices reached."""
-        return self._run("sssp", scope, sources=sources, weight=weight)
+    def sssp(
+        self,
+        sources: Sources | None = None,
+        *,
+        weight: str,
+        paths: bool | None = None,
+        **scope: Unpack[ScopeWithSources],
+    ) -> Job:
+        """`id` and `distance`: the least sum of `weight` from any source, for the vertices reached.
+
+        `paths` adds `parent`.
+        """
+        return self._run("sssp", scope, sources=sources, weight=weight, paths=paths)
 
     def temporal_reach(
         self,
@@ -104,9 +119,9 @@ class Algorithms(abc.ABC):
     ) -> Job:
         """`id` and `length` of the shortest cycle, for each source on one. By default all are sources.
 
-        With `members`, every vertex on any of those cycles has a row. With `time`, an edge column, a cycle's
-        rows are in time order and span at most `window`: seconds, days or the column's own units.
-        `to_arrow(path_to=source)` gives the rows of one cycle.
+        With `members`, every vertex on any of those cycles has a row, and `origin` is the smallest source
+        whose cycle passes it. With `time`, an edge column, a cycle's rows are in time order and span at most
+        `window`: seconds, days or the column's own units. `to_arrow(path_to=id)` gives the rows of one cycle.
         """
         return self._run(
             "cycles",
@@ -171,10 +186,14 @@ class Algorithms(abc.ABC):
         resolution: float | None = None,
         seed: int | None = None,
         weight: str | None = None,
+        start: str | None = None,
         **scope: Unpack[Scope],
     ) -> Job:
-        """`id` and `community`: connected communities of high modularity, each named by its smallest id."""
-        return self._run("leiden", scope, resolution=resolution, seed=seed, weight=weight)
+        """`id`, `community` and `label`: connected communities of high modularity.
+
+        `start` is a column of integers to begin from, such as last night's labels, which communities inherit.
+        """
+        return self._run("leiden", scope, resolution=resolution, seed=seed, weight=weight, start=start)
 
     def aggregate(
         self,
@@ -182,15 +201,43 @@ class Algorithms(abc.ABC):
         *,
         direction: Direction | None = None,
         over: Literal["rows", "neighbours"] | None = None,
-        **scope: Unpack[Scope],
+        sources: Sources | None = None,
+        **scope: Unpack[ScopeWithSources],
     ) -> Job:
-        """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`."""
-        return self._run(
-            "aggregate", scope, values=as_dict(values, "`values`"), direction=direction, over=over
-        )
+        """`id` and a column for each of the `values`, such as `{"risky": "avg(other.risk > self.risk)"}`.
+
+        With `sources`, only those have a row.
+        """
+        named = as_dict(values, "`values`")
+        return self._run("aggregate", scope, values=named, direction=direction, over=over, sources=sources)
 
     def summary(
         self, by: str, values: Mapping[str, str], *, one_row: bool | None = None, **scope: Unpack[Scope]
     ) -> Job:
         """`id` and the `values`, such as `{"size": "count(*)"}`, of the vertices that have the same `by`."""
         return self._run("summary", scope, by=by, values=as_dict(values, "`values`"), one_row=one_row)
+
+    def per_row(
+        self,
+        values: Mapping[str, str] | None = None,
+        *,
+        time: str | None = None,
+        frames: Mapping[str, Frame] | None = None,
+        keep: str | Sequence[str] | None = None,
+        rows_where: str | None = None,
+        **scope: Unpack[Scope],
+    ) -> Job:
+        """The algorithm `rows`: `src`, `dst`, the edge columns to `keep` and the `values`, for each row.
+
+        A value reads the row, its ends as `self.x` and `other.x`, and earlier rows: with
+        `frames={"p": {"of": "pair"}}`, `"count(*) OVER p"` is how often the same two accounts paid before.
+        """
+        return self._run(
+            "rows",
+            scope,
+            values=None if values is None else as_dict(values, "`values`"),
+            time=time,
+            frames=frames,
+            keep=None if keep is None else listed(keep),
+            rows_where=rows_where,
+        )

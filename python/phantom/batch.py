@@ -76,12 +76,18 @@ class Batch(Mapping[str, Job]):
         It has a row for each vertex that is in any of them, by ascending `id`. The columns are those of a
         joined export: `<name>_<column>`, NULL where the job has no row, or a boolean `<name>` for ids alone.
         """
+        chosen = list(self) if names is None else listed(names)
+        if by_row := [name for name in chosen if self[name]._status.algorithm == "rows"]:
+            raise InvalidInput(
+                f"job {by_row[0]!r} is of `rows` and has no row for a vertex, so it cannot be joined; "
+                "fetch it by itself, and give the `names` of the others"
+            )
         if names is None:
             with tempfile.TemporaryDirectory(prefix="phantom-results-") as folder:
                 self.save(folder)
                 results = {name: pq.read_table(os.path.join(folder, name)) for name in self}
         else:
-            results = {name: self[name].to_arrow() for name in listed(names)}
+            results = {name: self[name].to_arrow() for name in chosen}
         if not results:
             raise InvalidInput("give the name of at least one job")
         ids = _tables.all_ids(results.values())
@@ -132,7 +138,7 @@ class Batch(Mapping[str, Job]):
         with_columns: str | Sequence[str] = (),
         replace: bool = False,
     ) -> None:
-        """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or in S3.
+        """Has the nodes write each result to `to/<name>/` as its job ends, on a shared disk or a bucket.
 
         With `join` they write one table into `to`, with a row for every vertex and every job's columns.
         `_SUCCESS` is written last in each folder, and calling this again is safe. `replace` is as for `save`.

@@ -18,7 +18,7 @@ from ._command import Command, StrPath, at_exit
 from ._wording import in_python
 from .batch import Batch
 from .errors import Forbidden, InvalidInput, NotFound
-from .graph import Graph, Jobs, _submit
+from .graph import OPERATOR, Graph, Jobs, _submit
 from .jobs import Job, JobStatus
 from .options import Mirroring, Reading, Scheduling, column_list, reading_flags
 
@@ -48,13 +48,16 @@ class Cluster:
     ) -> Graph:
         """Loads a snapshot, and returns when it is stored on two machines.
 
-        A table is a path or an `s3://` URL that every node can read, or an Arrow, pandas or Polars table,
-        or a list of any of these. `edges` may also be a NetworkX graph, or be left to a TOML `spec`.
+        A table is a path or an `s3://`, `gs://` or `abfss://` URL that every node can read,
+        `iceberg://CATALOGUE/NAMESPACE.TABLE`, an Arrow, pandas or Polars table, or a list of any of these.
+        `edges` may also be a NetworkX graph, or be left to a TOML `spec`.
         A pyiceberg table is read by the nodes, at the version that its catalogue gave.
         With a `model`, the nodes make up a graph of so many `edges`.
         If the name is taken, it succeeds only if the same unchanged files and flags made that snapshot.
         """
         flags = reading_flags(reading)
+        if spec is None and (edges is None or (isinstance(edges, list | tuple) and not edges)):
+            raise InvalidInput("give `edges`, a table of them, or `spec`, a TOML file that lists tables")
         if _tables.is_networkx(edges):
             edges, nodes = _tables.from_networkx(edges)
             vertices = nodes if vertices is None else vertices
@@ -97,20 +100,21 @@ class Cluster:
         return _submit(self._command, graph, jobs, scheduling, await_load=patience, loaded_by=loaded_by)
 
     def graphs(self) -> dict[str, Graph]:
-        """Every snapshot that the token may use, by name."""
-        return _html.ByName(
-            {graph["name"]: Graph._from_json(self._command, graph) for graph in self._command("graphs")}
-        )
+        """Every snapshot that the token may use, by name. One whose name means another is `NAME/LOADER`."""
+        graphs = [Graph._from_json(self._command, graph) for graph in self._command("graphs")]
+        return _html.ByName({"/".join(filter(None, [it.name, it._loaded_by])): it for it in graphs})
 
     def graph(self, name: str, *, loaded_by: str | None = None) -> Graph:
-        """A snapshot that was loaded earlier.
+        """A snapshot that was loaded earlier: your own, or else the operator's.
 
-        Its jobs are refused unless you or the operator loaded it, or `loaded_by` names the user who did.
+        Jobs on another user's are refused unless `loaded_by` names that user. It may also be ".operator".
         """
         graphs = self.graphs()
-        if name not in graphs:
-            raise NotFound(f"there is no snapshot {name!r}; there are: {', '.join(graphs) or 'none'}")
-        return dataclasses.replace(graphs[name], _loaded_by=loaded_by)
+        for key, graph in graphs.items():
+            if graph.name == name and (loaded_by == (graph.user or OPERATOR) if loaded_by else key == name):
+                return dataclasses.replace(graph, _loaded_by=loaded_by)
+        whose = f" of {loaded_by}" if loaded_by else ""
+        raise NotFound(f"there is no snapshot {name!r}{whose}; there are: {', '.join(graphs) or 'none'}")
 
     def jobs(self, *, user: str | None = None) -> list[Job]:
         """Every job that the token may see, oldest first."""
@@ -141,9 +145,9 @@ class Cluster:
         """The loads of the last day that failed, were refused or were cancelled, the newest first."""
         return _html.Listing(self._command("failed-loads"))
 
-    def cancel_load(self, name: str) -> None:
+    def cancel_load(self, name: str, *, loaded_by: str | None = None) -> None:
         """Ends the load of this snapshot, and leaves nothing of it behind."""
-        self._command("cancel", load=name)
+        self._command("cancel", load=name, loaded_by=loaded_by)
 
     def dashboard(self, job: Job | None = None) -> str:
         """A link that opens the dashboard, or a job in it. It contains your token."""
@@ -258,7 +262,7 @@ class Cluster:
         if self._staging is None:
             raise InvalidInput(
                 "the nodes cannot see a table in this process's memory; "
-                "pass staging=, a folder that they all share, or write Parquet to S3 and load that"
+                "pass staging=, a folder that they all share, or write Parquet to a bucket and load that"
             )
         # Its mode follows the umask, unlike a temporary file's, since the nodes may run as another user.
         path = Path(self._staging, f"phantom-{os.urandom(8).hex()}.parquet")

@@ -9,7 +9,7 @@ import os
 import tempfile
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from dataclasses import dataclass, field
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, Literal
 
 import pyarrow as pa
 
@@ -19,7 +19,18 @@ from .algorithms import Algorithms
 from .batch import Batch
 from .errors import InvalidInput, NotFound
 from .jobs import Job, _ids
-from .options import Mirroring, Scheduling, Scope, ScopeWithSources, Sources, as_dict, check_filter, checked
+from .options import (
+    Id,
+    Mirroring,
+    Scheduling,
+    Scope,
+    ScopeWithSources,
+    Sizing,
+    Sources,
+    as_dict,
+    check_filter,
+    checked,
+)
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
@@ -27,13 +38,16 @@ if TYPE_CHECKING:
 Jobs = StrPath | Iterable[Mapping[str, Any]]
 """A batch file, or its lines as dicts."""
 
+OPERATOR = ".operator"
+"""What `loaded_by` says for the operator."""
+
 
 @dataclass(frozen=True)
 class Graph(Algorithms):
     """An immutable, directed graph in a cluster.
 
-    Each algorithm queues a job and returns at once. All take `where`, `edge_where` and `uses`, and those with
-    sources also `sources_where` and `missing_sources`. `phantom.options` describes them.
+    Each algorithm queues a job and returns at once. All take `where`, `edge_where`, `isolated` and `uses`,
+    and those with sources also `sources_where` and `missing_sources`. `phantom.options` describes them.
     """
 
     name: str
@@ -73,6 +87,7 @@ class Graph(Algorithms):
             edge_columns={column["name"]: column["kind"] for column in graph["edge_columns"]},
             _command=command,
             _load_seconds=graph["load_seconds"],
+            _loaded_by=(graph["user"] or OPERATOR) if graph.get("shadowed") else None,
             **{name: graph[name] for name in (*plain, "user", "bytes", "reused", "lost")},
         )
 
@@ -85,50 +100,94 @@ class Graph(Algorithms):
         """
         return self._edges("among_id", ids, edge_where, limit)
 
-    def edges_at(self, ids: Sources, *, edge_where: str | None = None, limit: int | None = None) -> pa.Table:
-        """As `edges_among`, for the rows with either end among `ids`."""
-        return self._edges("at_id", ids, edge_where, limit)
+    def edges_at(
+        self,
+        ids: Sources,
+        *,
+        edge_where: str | None = None,
+        latest: int | None = None,
+        time: str | None = None,
+        direction: Literal["out", "in", "both"] | None = None,
+        limit: int | None = None,
+    ) -> pa.Table:
+        """As `edges_among`, for the rows with either end among `ids`.
 
-    def _edges(self, flag: str, ids: Sources, edge_where: str | None, limit: int | None) -> pa.Table:
+        With `latest`, each vertex gives only so many of its rows: the latest by the column `time`, among
+        those that it has sent (`out`), received (`in`) or both. That works at a hub of any size.
+        """
+        if isinstance(latest, bool | list):
+            # False, or a list with nothing in it, would leave the flag out and fetch every row.
+            raise InvalidInput(f"`latest` is a number, not a {type(latest).__name__}")
+        return self._edges("at_id", ids, edge_where, limit, latest=latest, time=time, direction=direction)
+
+    def vertex(self, id: Id, batch: Batch | int | None = None) -> dict[str, Any]:
+        """One vertex's `id`, its `properties` and its `results`, as `phantom vertex --json` gives them.
+
+        `results` has the vertex's row, or None, in each of your jobs of the `batch` that is done, by the
+        job's name. The batch may have run on another snapshot. An unknown id raises `NotFound`.
+        """
+        wanted = _ids([id])
+        if not wanted:
+            raise InvalidInput(f"`id` is an id, and {id!r} is a missing value")
+        if isinstance(batch, Batch):
+            batch = batch._checked_id()
+        elif isinstance(batch, bool | list):
+            raise InvalidInput(f"`batch` is a batch or its id, not a {type(batch).__name__}")
+        return dict(self._command("vertex", self.name, *wanted, batch=batch, loaded_by=self._loader()))
+
+    def _edges(
+        self, flag: str, ids: Sources, edge_where: str | None, limit: int | None, **flags: object
+    ) -> pa.Table:
         check_filter(edge_where)
         listed = _ids(ids)
         if not listed:
             raise InvalidInput("give at least one id")
-        self._raise_if_replaced()
-        rows = self._command(
-            "edges",
-            self.name,
-            edge_where=edge_where,
-            limit=limit,
-            loaded_by=self._loaded_by,
-            **{flag: listed},
-        )
+        flags |= {flag: listed, "edge_where": edge_where, "limit": limit, "loaded_by": self._loader()}
+        rows = self._command("edges", self.name, **flags)
         id_kind = "text" if isinstance(rows[0]["src"] if rows else listed[0], str) else "integer"
         return _tables.from_json(rows, {"src": id_kind, "dst": id_kind, **self.edge_columns})
 
     def submit(self, jobs: Jobs, **scheduling: Unpack[Scheduling]) -> Batch:
         """Queues a batch file, or its lines as dicts. Jobs of one batch share passes over the edges."""
-        self._raise_if_replaced()
-        return _submit(self._command, self.name, jobs, scheduling, loaded_by=self._loaded_by)
+        return _submit(self._command, self.name, jobs, scheduling, loaded_by=self._loader())
 
     def estimate(
-        self, jobs: Jobs | None = None, *, nodes: int | None = None, mirroring: Mirroring | None = None
+        self,
+        jobs: Jobs | None = None,
+        *,
+        nodes: int | None = None,
+        mirroring: Mirroring | None = None,
+        **sizing: Unpack[Sizing],
     ) -> dict[str, Any]:
-        """Predicts one node's peak memory in bytes, for the largest of these jobs or of a usual night."""
-        self._raise_if_replaced()
+        """Predicts one node's peak memory in bytes, for the largest of these jobs or of a usual night.
+
+        With `cores` and `machine_memory` it also plans the night, as `phantom.estimate` does.
+        """
+        flags = {"nodes": nodes, "mirroring": mirroring, "loaded_by": self._loader()}
+        flags.update(checked(sizing, Sizing))
         with _batch_file(self._command, jobs) as file:
-            return dict(self._command("estimate", self.name, jobs=file, nodes=nodes, mirroring=mirroring))
+            return dict(self._command("estimate", self.name, jobs=file, **flags))
 
     def remove(self) -> None:
         """Removes the snapshot. Results computed on it stay readable."""
-        self._raise_if_replaced()
-        self._command("rm", graph=self.name)
+        self._command("rm", graph=self.name, loaded_by=self._loader())
 
-    def _raise_if_replaced(self) -> None:
-        for graph in self._command("graphs"):
-            is_same = (graph["loaded_at"], graph["load_seconds"]) == (self.loaded_at, self._load_seconds)
-            if graph["name"] == self.name and not is_same:
-                raise NotFound(f"this snapshot was removed; `cluster.graph({self.name!r})` gives the new one")
+    def _loader(self) -> str | None:
+        """What `--loaded-by` must say to reach this snapshot. It fails if another has taken its place."""
+        namesakes = [graph for graph in self._command("graphs") if graph["name"] == self.name]
+        for graph in namesakes:
+            if (graph["user"], graph["loaded_at"], graph["load_seconds"]) == self._identity():
+                if self._loaded_by or not graph.get("shadowed"):
+                    return self._loaded_by
+                if self.user is None:
+                    return OPERATOR
+                raise NotFound(f"{self.name!r} now means another snapshot; say `loaded_by={self.user!r}`")
+        if namesakes:
+            raise NotFound(f"this snapshot was removed; `cluster.graph({self.name!r})` gives the new one")
+        return self._loaded_by
+
+    def _identity(self) -> tuple[str | None, int | None, float]:
+        return self.user, self.loaded_at, self._load_seconds
 
     def _summary(self) -> dict[str, Any]:
         return {
@@ -166,13 +225,13 @@ def _submit(command: Command, graph: str, jobs: Jobs, scheduling: Scheduling, **
 
 
 @contextlib.contextmanager
-def _batch_file(command: Command, jobs: Jobs | None) -> Iterator[StrPath | None]:
+def _batch_file(command: Command | None, jobs: Jobs | None) -> Iterator[StrPath | None]:
     if jobs is None or isinstance(jobs, str | os.PathLike):
         yield jobs
         return
     if not isinstance(jobs, Iterable):
         raise InvalidInput(f"a batch is a path or a list of dicts, not a {type(jobs).__name__}")
-    id_of = functools.cache(lambda used: used._id_at(command))
+    id_of = functools.cache(lambda used: used.id if command is None else used._id_at(command))
     with tempfile.NamedTemporaryFile("w", prefix="jobs-", suffix=".jsonl") as file:
         file.writelines(json.dumps(_with_ids(job, id_of), default=_plain) + "\n" for job in jobs)
         file.flush()

@@ -139,16 +139,19 @@ class Job:
         return dict(self._command("report", self._checked_id()))
 
     def save(self, out: StrPath, *, replace: bool = False, **rows: Unpack[Rows]) -> None:
-        """Waits, then writes the result as Parquet to a folder or an `s3://` prefix.
+        """Waits, then writes the result as Parquet to a folder or a bucket's prefix.
 
         The nodes can pick a few rows, in order: the `top` so many, those of some `ids`, or the `path_to` a
-        vertex from a source. `with_columns` adds vertex properties.
+        vertex from a source. With `by`, the top rows are those with the greatest values in that column.
+        `with_columns` adds vertex properties.
         `_SUCCESS` is written last. An earlier table in `out` refuses it. With `replace` that is deleted
         instead, even if this job fails.
         """
-        top, ids, path_to, with_columns = map(
-            checked(rows, Rows).get, ("top", "ids", "path_to", "with_columns")
+        top, by, ids, path_to, with_columns = map(
+            checked(rows, Rows).get, ("top", "by", "ids", "path_to", "with_columns")
         )
+        if by is not None and (top is None or not isinstance(by, str)):
+            raise InvalidInput("`by` is the name of a column, and needs `top`")
         if isinstance(top, bool | list) or isinstance(path_to, bool | list):
             # False, or a list with nothing in it, would leave the flag out and fetch every row.
             raise InvalidInput("`top` is a number and `path_to` an id, and neither is a boolean or a list")
@@ -165,6 +168,7 @@ class Job:
                 # Without any flag, the command would fetch every row.
                 top = 0
         options = {"out": out, "top": top, "id": ids, "path_to": path_to, "with": column_list(with_columns)}
+        options["by"] = by
         try:
             self.wait()
         except (JobFailed, JobCancelled):
@@ -175,7 +179,7 @@ class Job:
         self._command("result", self.id, replace=replace, **options)
 
     def export(self, to: StrPath, *, with_columns: str | Sequence[str] = (), replace: bool = False) -> None:
-        """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or in S3."""
+        """Waits, then has the nodes write the result to `to/<name>/`, on a shared disk or a bucket."""
         self._command(
             "export", self._checked_id(), to=to, replace=replace, **{"with": column_list(with_columns)}
         )
@@ -196,7 +200,8 @@ class Job:
     def _repr_html_(self) -> str:
         """How it stands now, and its leading rows if it has any. It does not wait for the job."""
         status = self.status()
-        rows = self._command("result", self.id, top=10) if status.rows and not status.error else None
+        has_top = status.rows and not status.error and status.algorithm != "rows"
+        rows = self._command("result", self.id, top=10) if has_top else None
         return _html.table([status._summary()], "Job") + (_html.table(rows, "Top rows") if rows else "")
 
     def _checked_id(self) -> int:

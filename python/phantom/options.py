@@ -23,6 +23,8 @@ class Scope(TypedDict, total=False):
     """A SQL boolean over vertex columns. The job runs on the vertices for which it is true."""
     edge_where: str | None
     """The same over edge columns, `src` and `dst`."""
+    isolated: Literal["keep", "drop"] | None
+    """`"drop"` leaves out the vertices that have no passing row, as if `where` had."""
     uses: Mapping[str, _Job | int] | None
     """With `{"c": job}`, any expression can read that job's result as `c.id`, `c.core` and so on."""
 
@@ -36,15 +38,26 @@ class ScopeWithSources(Scope, total=False):
     """`"skip"` leaves out sources that are unknown or filtered out, and the report lists them."""
 
 
+class Frame(TypedDict, total=False):
+    """The earlier rows that an aggregate of `Graph.per_row` reads, for the row u → v."""
+
+    of: Literal["pair", "reverse", "src_out", "src_in", "dst_out", "dst_in"]
+    """The rows u → v, v → u, from u, to u, from v or to v."""
+    window: int | None
+    """How far back it reaches, in seconds, days or the time column's own units. By default, all the way."""
+
+
 class Rows(TypedDict, total=False):
     """Which rows and columns of a result are wanted. The nodes pick the rows, so no others travel."""
 
     top: int | None
     """So many leading rows, in order."""
+    by: str | None
+    """With `top`: the column of the result whose greatest values lead."""
     ids: Iterable[Id] | None
     """The rows of these vertices, in this order."""
     path_to: Id | None
-    """The path from a source to this vertex, or for `cycles` the payments of a ring from it."""
+    """The path from a source to this vertex, or for `cycles` the payments of its ring."""
     with_columns: str | Sequence[str]
     """Vertex columns to add."""
 
@@ -61,6 +74,23 @@ class Scheduling(TypedDict, total=False):
     """How many groups of nodes each hold the graph."""
 
 
+class Sizing(TypedDict, total=False):
+    """The machines for which a night is planned. Each is a flag of `phantom estimate`."""
+
+    cores: int | None
+    machine_memory: int | str | None
+    link: str | None
+    disk: int | str | None
+    disk_speed: str | None
+    vertex_bytes: int | str | None
+    within: str | None
+    """The deadline, such as `"6h"`. Without `nodes`, the answer is how many machines meet it."""
+    racks: int | None
+    """One of so many racks is to spare."""
+    rack_size: int | None
+    """One rack of so many machines is to spare."""
+
+
 class Generating(TypedDict, total=False):
     """The settings of a made-up graph."""
 
@@ -75,9 +105,10 @@ class Generating(TypedDict, total=False):
 class Reading(Generating, total=False):
     """How tables are read. Each is a flag of `phantom load`."""
 
-    src: str | None
-    dst: str | None
-    id: str | None
+    src: str | Sequence[str] | None
+    """Several columns, such as a bank and an account, make ids like `12:80A1`."""
+    dst: str | Sequence[str] | None
+    id: str | Sequence[str] | None
     edge_where: str | None
     edge_columns: str | Sequence[str]
     undirected: bool
@@ -139,6 +170,9 @@ def check_filter(edge_where: object) -> None:
 def reading_flags(reading: Reading) -> dict[str, Any]:
     flags = checked(reading, Reading)
     check_filter(flags.get("edge_where"))
+    for name in ("src", "dst", "id"):
+        if isinstance(flags.get(name), list | tuple):
+            flags[name] = ",".join(map(str, flags[name]))
     header = flags.get("header")
     types = as_dict(flags.pop("types", None) or {}, "`types`")
     flags["type"] = [f"{column}={kind}" for column, kind in types.items()]

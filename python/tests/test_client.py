@@ -82,7 +82,8 @@ def test_every_algorithm_agrees_with_networkx(known):
     ranks = dict(zip(part, np.linalg.matrix_power(google, 4).mean(axis=0), strict=True))
     assert answer(graph.pagerank(damping=0.5, iterations=4, where=where)) == pytest.approx(ranks, rel=2e-6)
     assert answer(graph.communities(iterations=2)).keys() == set(whole)
-    assert answer(graph.leiden(resolution=0, seed=3)) == answer(graph.cc())
+    found = graph.leiden(resolution=0, seed=3).to_pandas()
+    assert dict(zip(found["id"], found["community"], strict=True)) == answer(graph.cc())
 
 
 def test_results_of_several_columns_keep_their_nulls_and_report_their_iterations(cluster, name):
@@ -226,6 +227,16 @@ def test_another_users_snapshot_is_used_only_on_purpose(cluster, name):
     with pytest.raises(phantom.PhantomError, match="loaded by the user eve"):
         cluster.graph(name).cc()
     assert cluster.graph(name, loaded_by="eve").cc().to_arrow().num_rows > 0
+
+    unchosen = cluster.graph(name)
+    own = cluster.load(name, 3000, model="rmat")
+    hers = cluster.graph(name, loaded_by="eve")
+    assert (cluster.graph(name), cluster.graphs()[f"{name}/eve"]) == (own, hers)
+    assert [it.cc().to_arrow().num_rows for it in (own, hers)] == [own.vertices, hers.vertices]
+    with pytest.raises(phantom.NotFound, match="means another snapshot"):
+        unchosen.remove()
+    hers.remove()
+    assert [graph.user for graph in cluster.graphs().values() if graph.name == name] == [None]
 
 
 def test_a_forgotten_cluster_stops_when_python_exits():

@@ -160,10 +160,7 @@ def test_a_weight_beyond_any_float_fails_only_the_ranks_that_need_it(
         ranks(where="id > 1")
 
 
-SHARED = pytest.mark.xfail(raises=phantom.JobFailed, reason="heavy-pair-outside-where-fails-pagerank")
-
-
-@pytest.mark.parametrize("heavy", [[1e160], pytest.param([1e308, 1e308], marks=SHARED)])
+@pytest.mark.parametrize("heavy", [[1e160], [1e308, 1e308]])
 def test_another_jobs_heavy_edge_leaves_the_ranks_alone(
     cluster: phantom.Cluster, name: str, heavy: list[float]
 ) -> None:
@@ -177,6 +174,26 @@ def test_another_jobs_heavy_edge_leaves_the_ranks_alone(
         [{"name": "own", "where": "id <> 0", **job}, {"name": "all", **job}]
     )
     assert batch["own"].to_arrow()["rank"].to_pylist() == pytest.approx([1 / 3] * 3)
+
+
+def test_weights_beyond_a_float_fail_only_the_window_that_has_them(
+    cluster: phantom.Cluster, name: str
+) -> None:
+    edges = {
+        "src": [1, 2, 3, 1, 1, 2],
+        "dst": [2, 3, 1, 3, 3, 1],
+        "w": [1, 2, 3, 1e308, 1e308, 1e-310],
+        "t": [0, 0, 0, 1, 1, 2],
+    }
+    windows = {"sound": "t = 0", "heavy": "t < 2", "wide": "TRUE"}
+    batch = cluster.load(name, edges, edge_columns=["w", "t"]).submit(
+        {"name": name, "algorithm": "pagerank", "weight": "w", "edge_where": window}
+        for name, window in windows.items()
+    )
+    assert batch["sound"].to_arrow()["rank"].to_pylist() == pytest.approx([1 / 3] * 3)
+    for job, complaint in [("heavy", "largest float"), ("wide", "1e600 times")]:
+        with pytest.raises(phantom.JobFailed, match=complaint):
+            batch[job].wait()
 
 
 def test_files_of_two_scales_give_a_decimal_of_38_digits_or_an_error(

@@ -16,6 +16,8 @@ def test_jobs_follow_amounts_and_dates(cluster: phantom.Cluster, tmp_path: Path)
 
     distances = graph.sssp("a", weight="amount", edge_where="amount < 9").to_arrow(top=9)
     assert distances.to_pydict() == {"id": [*"abc"], "distance": [0, 1.5, 3.5]}
+    path = graph.sssp("b", weight="amount", paths=True).to_arrow(path_to="a")
+    assert path.to_pydict() == {"id": [*"bca"], "distance": [0, 2, 6], "parent": [None, "b", "c"]}
     communities = graph.leiden(weight="amount").to_arrow().sort_by("id")
     assert communities["community"].to_pylist() == [*"abab"]
 

@@ -128,6 +128,18 @@ def test_a_load_is_listed_and_cancelled(cluster: Cluster, name: str) -> None:
     assert name in cluster.failed_loads()[0]["error"]
 
 
+def test_a_deadline_gets_a_number_of_machines_that_meets_it() -> None:
+    def night(**question: Any) -> dict[str, Any]:
+        counts = {"vertices": 10**8, "edges": 2 * 10**9}
+        return dict(phantom.estimate(cores=8, machine_memory="32GiB", **counts, **question)["night"])
+
+    plan = night(within="3m", rack_size=2)
+    assert plan["time"]["seconds"][1] <= 180
+    assert night(nodes=plan["machines"] - 2)["time"] == plan["time"]
+    with pytest.raises(phantom.InvalidInput, match="10Gbit"):
+        night(nodes=8, link="10")
+
+
 @pytest.mark.parametrize(
     ("command", "call", "shared", "spelt_otherwise"),
     [
@@ -137,7 +149,7 @@ def test_a_load_is_listed_and_cancelled(cluster: Cluster, name: str) -> None:
         ("submit", Cluster.submit, options.Scheduling, {"no_sharing", "wait", "out", "replace"}),
         ("result", Job.save, options.Rows, {"batch", "id", "with"}),
         ("export", Batch.export, None, {"batch", "with"}),
-        ("estimate", phantom.estimate, None, set()),
+        ("estimate", phantom.estimate, options.Sizing, {"loaded_by"}),
     ],
 )
 def test_every_flag_has_an_argument(command: str, call: Any, shared: Any, spelt_otherwise: set[str]) -> None:
@@ -145,3 +157,21 @@ def test_every_flag_has_an_argument(command: str, call: Any, shared: Any, spelt_
     flags = {flag.replace("-", "_") for flag in re.findall(r"^ {6}--([a-z-]+)", usage, re.MULTILINE)}
     arguments = {*inspect.signature(call).parameters, *getattr(shared, "__optional_keys__", ())}
     assert flags - arguments == {"json", "cluster", "token_file", "ca"} | spelt_otherwise
+
+
+def test_jobs_are_verified_and_estimated_as_they_were_given(
+    cluster: Cluster, name: str, tmp_path: Path
+) -> None:
+    graph = cluster.load(name, 2000, model="rmat")
+    cores = graph.kcore()
+    cores.save(tmp_path / "cores")
+    inner = {"name": "inner", "algorithm": "cc", "uses": {"c": cores}, "where": "c.core > 2"}
+    graph.submit([inner]).save(tmp_path / "out")
+    used = {cores.id: tmp_path / "cores"}
+    phantom.verify([inner], tmp_path / "out", 2000, model="rmat", used=used)
+    with pytest.raises(phantom.WrongResult, match="inner"):
+        phantom.verify([inner | {"where": "c.core > 3"}], tmp_path / "out", 2000, model="rmat", used=used)
+    assert (
+        phantom.estimate(vertices=10, edges=10, nodes=3, jobs=[{"name": "a", "algorithm": "cc"}])["nodes"]
+        == 3
+    )

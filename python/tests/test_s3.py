@@ -3,6 +3,7 @@
 import io
 import re
 from pathlib import Path
+from typing import Any
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -376,3 +377,21 @@ def test_a_name_that_is_both_an_object_and_a_folder_must_say_which_it_means(s3, 
     with pytest.raises(phantom.InvalidInput, match="both an object and a folder"):
         cluster.load("both", "s3://graphs/both")
     assert cluster.load("both", "s3://graphs/both/").edges == 2
+
+
+def test_a_user_loads_from_and_exports_to_keys_with_percent_signs(s3: Any, tmp_path: Path) -> None:
+    for hour, row in ("10%3A00", b"1,2"), ("10:00", b"3,4"):
+        s3.put_object(Bucket="graphs", Key=f"open/hour={hour}/100%.csv", Body=b"src,dst\n" + row)
+    Command()(
+        "up", dir=tmp_path, nodes=2, threads=1, load_root="s3://graphs/open", export_root="s3://graphs/o"
+    )
+    with phantom.local(nodes=2, dir=tmp_path) as cluster:
+        user = phantom.connect(tmp_path, token=cluster._command("token issue", "ann")["token"])
+        for number, name in enumerate(["", "/100%.csv", "/*%.csv"]):
+            job = user.load(f"g{number}", f"s3://graphs/open/hour=10%3A00{name}").cc()
+            assert sorted(job.to_arrow()["id"].to_pylist()) == [1, 2]
+        for _ in range(2):
+            job.export("s3://graphs/o/50%25/at=10%3A00")
+        written = keys(s3, "o/50%25/at=10%3A00/cc/")
+        assert keys(s3, "o/") == ["o/50%25/.owner-ann", *written]
+        assert written[0].endswith("_SUCCESS") and len(written) > 1

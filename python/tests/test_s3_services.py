@@ -236,6 +236,25 @@ def test_a_versioned_bucket_keeps_only_tables_and_sees_one_marker_made_for_each(
     assert made.count("night/cc/_SUCCESS") == 3
 
 
+def test_nor_does_it_keep_the_copies_of_tables_that_were_set_aside(
+    s3: Any, cluster: phantom.Cluster, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    versioned_bucket(s3, "aside")
+    put, made = S3Backend.put_object, []
+
+    def put_and_note(backend: Any, bucket_name: str, key_name: str, *arguments: Any, **options: Any) -> Any:
+        made.append(key_name)
+        return put(backend, bucket_name, key_name, *arguments, **options)
+
+    monkeypatch.setattr(S3Backend, "put_object", put_and_note)
+    (tmp_path / "jobs.jsonl").write_text('{"name": "cc", "algorithm": "cc"}')
+    for _ in range(2):
+        cluster._command("submit", "g", tmp_path / "jobs.jsonl", out="s3://aside/night", replace=True)
+    assert any(key.endswith(".phantom-aside") for key in made)
+    kept = {it["Key"] for it in s3.list_object_versions(Bucket="aside")["Versions"]}
+    assert kept == {"night/cc/_SUCCESS", "night/cc/result.parquet"}
+
+
 def test_a_table_is_replaced_in_a_versioned_bucket_without_the_right_to_remove_versions(
     s3: Any, cluster: phantom.Cluster, monkeypatch: pytest.MonkeyPatch
 ) -> None:

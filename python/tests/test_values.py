@@ -278,3 +278,56 @@ def test_a_value_of_the_wrong_type_fails_with_its_name(cluster: phantom.Cluster,
     ]:
         with pytest.raises(phantom.JobFailed, match=clue):
             graph.aggregate({"v": text}).wait()
+
+
+def test_aggregates_that_do_not_go_together_are_refused_at_once(cluster: phantom.Cluster, name: str) -> None:
+    draw = random.Random(6)
+    graph = cluster.load(name, table(draw, src=[0], dst=[1]), table(draw, id=[0, 1]), edge_columns=["ts"])
+    jobs = [
+        {"algorithm": "aggregate", "direction": "both", "values": {"a": "sum(other.n)", "v": "max(ts) * 2"}},
+        {"algorithm": "aggregate", "over": "neighbours", "values": {"v": "min(other.day) + max(self.day)"}},
+        {"algorithm": "summary", "by": "n", "values": {"v": "max(ts) * 2"}},
+    ]
+    # No job that is accepted can end before the one that it uses.
+    first = graph.pagerank(iterations=2**40)
+    try:
+        batch = graph.submit(
+            [{"name": f"j{number}", "uses": {"first": first.id}, **job} for number, job in enumerate(jobs)]
+        )
+        assert all("bad value `v`" in str(batch[f"j{number}"].status().error) for number in range(len(jobs)))
+    finally:
+        first.cancel()
+
+
+def test_decimals_name_groups_and_literals_keep_their_places(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    # The first three have one nearest float.
+    wide = ["900719925474099.31", "900719925474099.32", "900719925474099.31", "0", "-0.0", "0.5", None]
+    vertices = pa.table(
+        {
+            "id": range(7),
+            "wide": pa.array([it and Decimal(it) for it in wide], pa.decimal128(38, 18)),
+            "money": pa.array(
+                map(Decimal, ["0.1", "0.2", "0.10", "3", "3", "0.2", "7"]), pa.decimal128(9, 2)
+            ),
+            "x": [-1.7e308, 0.0, 1.7e308, 1.0, 2.0, 0.0, 0.0],
+        }
+    )
+    pq.write_table(vertices, tmp_path / "v.parquet")
+    pq.write_table(pa.table({"src": [0], "dst": [1]}), tmp_path / "e.parquet")
+    tables: dict[str, Any] = {"edges": tmp_path / "e.parquet", "vertices": tmp_path / "v.parquet"}
+    values = {"n": "count(*)", "v": "sum(money * 1.50)"}
+    jobs = [{"name": by, "algorithm": "summary", "by": by, "values": values} for by in ("wide", "money")]
+    vast = {"name": "vast", "algorithm": "summary", "by": "wide", "values": {"v": "stddev(x * 0.7)"}}
+    (tmp_path / "jobs.jsonl").write_text("\n".join(map(json.dumps, [*jobs, vast])))
+    batch = cluster.load(name, **tables).submit(tmp_path / "jobs.jsonl").wait()
+    for by in "wide", "money":
+        window = f"OVER (PARTITION BY {by})"
+        query = (
+            f"SELECT id, count(*) {window} n, sum(money * 1.50) {window} v FROM vertices WHERE {by} NOT NULL"
+        )
+        assert_equal(batch[by].to_arrow(), duckdb.sql(query).to_arrow_table(), values)
+    assert column(batch["vast"], "v")[0] == pytest.approx(0.7 * 2**0.5 * 1.7e308)
+    batch.save(tmp_path / "out")
+    phantom.verify(tmp_path / "jobs.jsonl", results=tmp_path / "out", **tables)

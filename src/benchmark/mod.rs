@@ -68,6 +68,8 @@ pub struct Figures {
     pub jobs_per_hour: f64,
     /// The cluster's processor time, load included.
     pub core_seconds_a_job: f64,
+    /// Its processor time from the load's end to done, for all jobs.
+    pub batch_core_seconds: f64,
     /// The sum of the processes' peak resident memory, when the load had ended.
     pub load_memory_bytes: u64,
     /// The same when the batch had ended, so load included.
@@ -129,6 +131,7 @@ impl Bench {
             recovery_seconds,
             jobs_per_hour: jobs.len() as f64 * 3600.0 / (load.seconds + batch.seconds),
             core_seconds_a_job: (load.core_seconds + batch.core_seconds) / jobs.len() as f64,
+            batch_core_seconds: batch.core_seconds,
             load_memory_bytes: load.peaks.iter().sum(),
             peak_memory_bytes: batch.peaks.iter().sum(),
             largest_node_bytes: batch.peaks[..nodes.len()].iter().copied().max().unwrap_or(0),

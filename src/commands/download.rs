@@ -37,14 +37,14 @@ impl Replace {
 
 /// Parses the folder that a command writes to.
 pub fn destination(text: &str) -> Result<PathBuf> {
-    anyhow::ensure!(!text.is_empty(), "give a folder, or s3://BUCKET/PREFIX");
+    anyhow::ensure!(!text.is_empty(), "give a folder, or {}", phantom_store::Cloud::URLS);
     output::check_destination(text)?;
     Ok(text.into())
 }
 
-/// Parses the folder of a command that cannot write to S3.
+/// Parses the folder of a command that cannot write to an object store.
 pub fn local_destination(text: &str) -> Result<PathBuf> {
-    let is_url = text.starts_with("s3://") || output::check_destination(text).is_err();
+    let is_url = !phantom_store::is_on_a_disk(text) || output::check_destination(text).is_err();
     anyhow::ensure!(!is_url, "this command writes only to a folder on a disk");
     Ok(text.into())
 }

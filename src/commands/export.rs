@@ -1,4 +1,4 @@
-//! `export`: has the nodes write results to a shared folder or to S3.
+//! `export`: has the nodes write results to a shared folder or an object store.
 //!
 //! Jobs that have not ended are waited for. Unless one table is to hold them all, those that end are exported while the
 //! rest still run.
@@ -24,7 +24,7 @@ pub struct Args {
     /// Every job of this batch
     #[arg(long, value_name = "ID", group = "jobs")]
     batch: Option<BatchId>,
-    /// A folder that all nodes and coordinators share, or s3://BUCKET/PREFIX; each result goes to DIR/<name>/
+    /// A folder that all nodes and coordinators share, or an s3://, gs:// or abfss:// prefix; each result goes to DIR/<name>/
     #[arg(long, value_name = "DIR")]
     to: String,
     /// Vertex properties to add, separated by commas

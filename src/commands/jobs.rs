@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use phantom_api::{BatchId, ErrorKind, JobId, JobStatus};
+use phantom_api::{BatchId, ErrorKind, JobId, JobStatus, Mention};
 use phantom_client::Client;
 use serde_json::json;
 
@@ -85,6 +85,9 @@ pub struct Cancel {
     /// The load of this snapshot, as `loads` shows it
     #[arg(long, value_name = "NAME", group = "Selection")]
     load: Option<String>,
+    /// Whose it is, if its name alone means another: a user, or .operator
+    #[arg(long, value_name = "USER", requires = "load")]
+    loaded_by: Option<String>,
 }
 
 impl Cancel {
@@ -96,7 +99,7 @@ impl Cancel {
         jobs.reverse();
         let mut text = describe(&jobs);
         if let Some(name) = &self.load {
-            client.cancel_load(name).await?;
+            client.cancel_load(Mention { name, loaded_by: self.loaded_by.as_deref() }).await?;
             text = format!("Cancelled the load of {name}.");
         }
         console.answer(&jobs, text);
@@ -169,6 +172,9 @@ pub struct Remove {
     /// A snapshot; results computed on it stay readable
     #[arg(long, value_name = "NAME", group = "Selection")]
     graph: Option<String>,
+    /// Whose it is, if its name alone means another: a user, or .operator
+    #[arg(long, value_name = "USER", requires = "graph")]
+    loaded_by: Option<String>,
 }
 
 impl Remove {
@@ -177,7 +183,7 @@ impl Remove {
         for_each_job(&ids, |id| client.remove_job(id)).await?;
         let mut text: String = ids.iter().map(|id| format!("Removed job {id}.\n")).collect();
         if let Some(graph) = &self.graph {
-            client.remove_graph(graph).await?;
+            client.remove_graph(Mention { name: graph, loaded_by: self.loaded_by.as_deref() }).await?;
             text += &format!("Removed the snapshot {graph}.\n");
         }
         console.answer(&json!({ "jobs": ids, "graph": self.graph }), text);

@@ -42,8 +42,9 @@ pub async fn batches(client: &Client, console: &Console) -> Result<()> {
 pub async fn failed_loads(client: &Client, console: &Console) -> Result<()> {
     let loads = client.failed_loads().await?;
     let row = |load: &FailedLoad| {
-        [time(load.age_seconds as f64), load.user.clone().unwrap_or_default(), load.error.clone()]
+        let [name, user] = [&load.name, &load.user].map(|it| it.clone().unwrap_or_default());
+        [time(load.age_seconds as f64), name, user, load.error.clone()]
     };
-    console.answer(&loads, table(["AGO", "USER", "ERROR"], loads.iter().map(row)));
+    console.answer(&loads, table(["AGO", "SNAPSHOT", "USER", "ERROR"], loads.iter().map(row)));
     Ok(())
 }

@@ -94,6 +94,7 @@ pub async fn list(client: &Client, console: &Console) -> Result<()> {
             kept => format!("{} (of edges: {})", list_columns(&graph.columns), list_columns(kept)),
         };
         let Graph { name, mirroring, .. } = graph.clone();
+        let name = if graph.shadowed { format!("{name} --loaded-by {}", graph.loaded_by()) } else { name };
         [name, count(graph.vertices), count(graph.edges), size(graph.bytes), mirroring, columns]
     };
     let header = ["NAME", "VERTICES", "EDGES", "SIZE", "MIRRORING", "COLUMNS"];

@@ -29,3 +29,4 @@ pub mod submit;
 pub mod token;
 pub mod verify;
 pub mod verify_lifted;
+pub mod vertex;

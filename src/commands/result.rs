@@ -28,19 +28,22 @@ pub struct Args {
     /// The batch that the job is in
     #[arg(long, value_name = "ID")]
     batch: Option<BatchId>,
-    /// The folder, or s3://BUCKET/PREFIX, to write Parquet to; without it, the chosen rows are printed
+    /// The folder, or s3://, gs:// or abfss:// prefix, to write Parquet to; without it, the chosen rows are printed
     #[arg(long, value_name = "DIR", group = "wanted", value_parser = destination)]
     out: Option<PathBuf>,
     /// Only the N leading rows
     #[arg(long, value_name = "N", group = "wanted", conflicts_with_all = ["ids", "whole_ids", "path_to"])]
     top: Option<usize>,
+    /// With --top: the rows with the greatest values in this column of the result
+    #[arg(long, value_name = "COLUMN", requires = "top", conflicts_with_all = ["ids", "whole_ids", "path_to"])]
+    by: Option<String>,
     /// Only the rows of these vertices, separated by commas
     #[arg(long, value_name = "A,B", value_delimiter = ',', allow_hyphen_values = true, group = "wanted")]
     ids: Vec<String>,
     /// As --ids, for one id that may hold a comma; may be repeated
     #[arg(long = "id", value_name = "A", allow_hyphen_values = true, group = "wanted")]
     whole_ids: Vec<String>,
-    /// Only the rows on the path from a source to this vertex, for a job that gives `parent`
+    /// Only the rows on the path from a source to this vertex, for a job that gives `parent`; for cycles, the payments of its ring
     #[arg(long, value_name = "V", allow_hyphen_values = true, group = "wanted", conflicts_with_all = ["ids", "whole_ids"])]
     path_to: Option<String>,
     /// Vertex properties to add, separated by commas
@@ -52,11 +55,12 @@ pub struct Args {
 
 impl Args {
     pub async fn run(self, client: &Client, console: &Console) -> Result<()> {
-        let Self { id, batch, out, top, ids, whole_ids, path_to, with, replace } = self;
+        let Self { id, batch, out, top, by, ids, whole_ids, path_to, with, replace } = self;
         let ids: Vec<_> = ids.into_iter().chain(whole_ids).map(Into::into).collect();
         let request = RowsRequest {
             user: None,
             top,
+            by,
             ids: (!ids.is_empty()).then_some(ids),
             path_to: path_to.map(Into::into),
             with: phantom_api::column_list::split(&with),
@@ -164,7 +168,8 @@ async fn chosen_rows(client: &Client, id: JobId, request: &RowsRequest) -> Resul
         }
     }
     let manifest = client.manifest(id, &request.with).await?;
-    Ok(top(&manifest, &request.with, &blobs_of(client, id, &request.with), count).await?)
+    Ok(top(&manifest, &request.with, &blobs_of(client, id, &request.with), count, request.by.as_deref())
+        .await?)
 }
 
 /// A timestamp as rows of edges show it.
@@ -175,7 +180,19 @@ pub fn iso_8601(micros: i64) -> String {
 
 /// Prints rows as a table, or as a list of objects.
 pub fn print(rows: &Table, format_time: fn(i64) -> String, console: &Console) {
-    let as_json = |(value, field): (Value, &Field)| match (value, field.kind) {
+    let each = || (0..rows.columns[0].len()).map(|row| cells(rows, row, format_time));
+    let objects = || Vec::from_iter(each().map(serde_json::Map::from_iter));
+    let names = rows.fields.iter().map(|field| &field.name);
+    console.answer_with(objects, || table(names, each().map(|row| row.map(|(_, value)| plainly(value)))));
+}
+
+/// The name and the value of each column of one row.
+pub fn cells(
+    rows: &Table,
+    row: usize,
+    format_time: fn(i64) -> String,
+) -> impl Iterator<Item = (String, serde_json::Value)> {
+    let as_json = move |value: Value, field: &Field| match (value, field.kind) {
         (Value::String(digits), _) if field.precision.is_some() => {
             // Most readers of JSON would round a longer number.
             let digits = String::from_utf8_lossy(digits);
@@ -188,16 +205,18 @@ pub fn print(rows: &Table, format_time: fn(i64) -> String, console: &Console) {
         (Value::Int(micros), Kind::Timestamp) => json!(format_time(micros)),
         cell => as_json(cell),
     };
-    let names = || rows.fields.iter().map(|field| field.name.clone());
-    let cells = |row| rows.columns.iter().map(move |column| column.get(row)).zip(&rows.fields);
-    let numbers = || 0..rows.columns[0].len();
-    let objects: Vec<serde_json::Map<_, _>> =
-        numbers().map(|row| names().zip(cells(row).map(as_json)).collect()).collect();
-    let text = |cell| match as_json(cell) {
+    rows.fields
+        .iter()
+        .zip(&rows.columns)
+        .map(move |(field, column)| (field.name.clone(), as_json(column.get(row), field)))
+}
+
+/// A value as a table shows it.
+pub fn plainly(value: serde_json::Value) -> String {
+    match value {
         serde_json::Value::String(text) => text,
         other => other.to_string(),
-    };
-    console.answer(&objects, table(names(), numbers().map(|row| cells(row).map(text))));
+    }
 }
 
 fn as_json((value, kind): (Value, Kind)) -> serde_json::Value {

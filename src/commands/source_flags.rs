@@ -12,7 +12,7 @@ use crate::units::parse_count;
 
 #[derive(clap::Args)]
 pub struct SourceFlags {
-    /// A Parquet or CSV file, a folder of them, a glob, a Delta or Iceberg table, or s3://BUCKET/PREFIX; may be repeated. With --model, how many edges
+    /// A Parquet or CSV file, a folder of them, a glob, or a Delta or Iceberg table, on a disk or under s3://, gs:// or abfss://, or iceberg://CATALOGUE/NAMESPACE.TABLE; may be repeated. With --model, how many edges
     #[arg(long, value_name = "PATH", required_unless_present = "spec")]
     edges: Vec<String>,
     #[command(flatten)]
@@ -33,13 +33,13 @@ struct Tables {
     /// The vertex table, with an id and any properties; may be repeated
     #[arg(long, value_name = "PATH")]
     vertices: Vec<String>,
-    /// The edges' source column [default: src]
+    /// The edges' source column, or several such as bank,account [default: src]
     #[arg(long, value_name = "COLUMN")]
     src: Option<String>,
-    /// The edges' destination column [default: dst]
+    /// The edges' destination column, or several [default: dst]
     #[arg(long, value_name = "COLUMN")]
     dst: Option<String>,
-    /// The vertices' id column [default: id]
+    /// The vertices' id column, or several [default: id]
     #[arg(long, value_name = "COLUMN")]
     id: Option<String>,
     /// Load only the edges for which this SQL boolean is true
@@ -190,7 +190,10 @@ fn read_spec(path: &Path, files: &mut Files) -> Result<()> {
 
 /// Nodes do not share the client's working folder, in which `base` lies. A catalogue may spell a place as `file:` or `s3a:`.
 fn absolute_path(path: &str, base: &Path) -> Result<String> {
-    let path = phantom_tables::path_of(path).unwrap_or_else(|_| path.to_owned());
+    if let Some(metadata) = phantom_lake::find_in_catalogue(path)? {
+        return Ok(metadata);
+    }
+    let path = phantom_lake::path_of(path).unwrap_or_else(|_| path.to_owned());
     Ok(if path.contains("://") { path } else { std::path::absolute(base.join(path))?.display().to_string() })
 }
 

@@ -28,13 +28,13 @@ pub struct Args {
     /// A JSON Lines file, one job a line
     #[arg(value_name = "JOBS.jsonl")]
     file: PathBuf,
-    /// The user who loaded the snapshot, if that was neither you nor the operator
+    /// Whose snapshot it is: a user, or .operator [default: your own, or else the operator's]
     #[arg(long, value_name = "USER")]
     loaded_by: Option<String>,
     /// Return when every job has ended, and succeed only if all are done
     #[arg(long)]
     wait: bool,
-    /// Wait, and download each result to DIR/<name>/; DIR may be s3://BUCKET/PREFIX
+    /// Wait, and download each result to DIR/<name>/; DIR may be an s3://, gs:// or abfss:// prefix
     #[arg(long, value_name = "DIR", value_parser = destination)]
     out: Option<PathBuf>,
     #[command(flatten)]
@@ -225,16 +225,47 @@ pub async fn follow(
         Some(out) => out.withdraw(&job).await,
         None => Ok(()),
     };
-    let downloads = done.map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>();
+    let first_try = async |job: JobStatus| {
+        let outcome = fetch(job.clone()).await;
+        if is_lost(&outcome) {
+            console.note(format!(
+                "waiting: {:?} cannot be downloaded for now: its copies are lost or down",
+                job.name
+            ));
+        }
+        (job.id, outcome)
+    };
+    let downloads = done.map(first_try).buffer_unordered(FOLDERS_AT_ONCE).collect::<BTreeMap<_, _>>();
     // One download that fails stops neither the others nor the wait.
-    let (batch, downloads) = tokio::join!(waiting, downloads);
-    let batch = batch?;
-    // A job that had no result may have been rerun since. Its folder has been dealt with by now.
-    let reruns = batch.jobs.iter().filter(|job| first_endings[&job.id] != job.state).cloned();
-    let late = stream::iter(reruns).map(&fetch).buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>().await;
+    let (batch, mut downloads) = tokio::join!(waiting, downloads);
+    let mut batch = batch?;
+    // A job that had no result may have been rerun since, and a copy that was out of reach may be back.
+    let has_changed = |job: &&JobStatus| {
+        first_endings[&job.id] != job.state || (is_lost(&downloads[&job.id]) && job.error.is_none())
+    };
+    let late = stream::iter(batch.jobs.iter().filter(has_changed))
+        .map(async |job| (job.id, fetch(job.clone()).await));
+    let late = late.buffer_unordered(FOLDERS_AT_ONCE).collect::<Vec<_>>().await;
+    downloads.extend(late);
     let cleared = OptionFuture::from(out.map(|out| out.stop_awaiting(&batch.jobs))).await;
-    downloads.into_iter().chain(late).chain(cleared).collect::<Result<()>>()?;
+    downloads.into_values().chain(cleared).collect::<Result<()>>()?;
+    // A result that is in its folder has been delivered, whatever has become of the cluster's copies.
+    for job in batch.jobs.iter_mut().filter(|job| out.is_some() && job.state == JobState::Done) {
+        job.rerun_failed = false;
+        if job.error.take().is_some() {
+            console.note(format!(
+                "warning: {:?} is downloaded, but the cluster's copies were lost or down",
+                job.name
+            ));
+        }
+    }
     Ok(batch)
+}
+
+/// Whether a download has failed because no copy of some part was in reach.
+fn is_lost(download: &Result<()>) -> bool {
+    let error = download.as_ref().err().and_then(|error| error.downcast_ref::<phantom_api::Error>());
+    error.is_some_and(|error| error.kind == ErrorKind::Lost)
 }
 
 /// Downloads a result to its folder in `out`.

@@ -118,7 +118,8 @@ impl Args {
         console
             .answer(&verdicts, format!("{} of {} results {standard}.", jobs.len() - wrong.len(), jobs.len()));
         ensure!(wrong.is_empty(), "{} results could not be confirmed{}", wrong.len(), wrong.concat());
-        let snapshot = client.graphs().await?.into_iter().find(|graph| graph.name == self.graph);
+        let snapshot =
+            client.graphs().await?.into_iter().find(|graph| graph.name == self.graph && !graph.shadowed);
         let size = snapshot.map(|graph| (graph.vertices, graph.edges)).context("the snapshot is gone")?;
         let right_size = quotient.lifted_size();
         ensure!(size == right_size, "the snapshot has {size:?} vertices and edges, not {right_size:?}");

@@ -11,6 +11,7 @@ use phantom_catalogue::{Backup, Catalogue};
 use phantom_coordinator::Coordinator;
 use phantom_runtime::Workers;
 use phantom_server::{Limits, Roots, Server, serve};
+use phantom_store::Cloud;
 use serde::{Deserialize, Serialize};
 use tokio::net::TcpListener;
 use tokio::runtime::{Builder, Handle, Runtime};
@@ -62,10 +63,10 @@ pub struct Policy {
     /// Remove jobs and their results this long after they end, such as 7d, or never [default: never]
     #[arg(long, value_name = "TIME", value_parser = parse_time_or_never)]
     keep_results: Option<Duration>,
-    /// A folder or s3:// prefix that users may load from; the operator may load anything
+    /// A folder or s3://, gs:// or abfss:// prefix that users may load from; the operator may load anything
     #[arg(long = "load-root", value_name = "PATH", value_parser = parse_root)]
     load_roots: Vec<String>,
-    /// A folder or s3:// prefix that users may export to; the operator may export anywhere
+    /// A folder or s3://, gs:// or abfss:// prefix that users may export to; the operator may export anywhere
     #[arg(long = "export-root", value_name = "PATH", value_parser = parse_root)]
     #[serde(default)]
     export_roots: Vec<String>,
@@ -117,9 +118,11 @@ impl Policy {
 }
 
 /// A relative root would mean something else when the process is restarted from another folder.
-fn parse_root(text: &str) -> Result<String, &'static str> {
-    let is_absolute = text.starts_with('/') || text.starts_with("s3://");
-    is_absolute.then(|| text.to_owned()).ok_or("expected an absolute path, or s3://BUCKET/PREFIX")
+fn parse_root(text: &str) -> Result<String, String> {
+    let is_absolute = text.starts_with('/') || Cloud::of(text).is_some();
+    is_absolute
+        .then(|| text.to_owned())
+        .ok_or_else(|| format!("expected an absolute path, or {}", Cloud::URLS))
 }
 
 impl Args {
@@ -148,6 +151,7 @@ impl Args {
             failure_timeout,
             longest_absence: self.policy.wait_for_machines.unwrap_or(phantom_coordinator::LONGEST_ABSENCE),
             abandoned_term: self.policy.abandon_term.unwrap_or(0),
+            load_roots: self.policy.load_roots.clone(),
             is_restless: self.restless,
             checks_invariants: self.restless,
             seed: host::random(),

@@ -13,12 +13,17 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-/// Four fifths of the host's memory, or of the container's. The rest is for the kernel's buffers and cache.
+/// Four fifths of a machine's memory. The rest is for the kernel's buffers and cache.
+pub fn spare_part_of(memory: u64) -> u64 {
+    memory / 5 * 4
+}
+
+/// That part of the host's memory, or of the container's.
 pub fn spare_memory() -> u64 {
     let info = rustix::system::sysinfo();
     let files = ["/sys/fs/cgroup/memory.max", "/sys/fs/cgroup/memory/memory.limit_in_bytes"];
     let limits = files.into_iter().filter_map(|file| std::fs::read_to_string(file).ok()?.trim().parse().ok());
-    limits.fold(info.totalram * u64::from(info.mem_unit), u64::min) / 5 * 4
+    spare_part_of(limits.fold(info.totalram * u64::from(info.mem_unit), u64::min))
 }
 
 pub fn random() -> u64 {

@@ -87,7 +87,7 @@ pub struct Args {
     /// Append the log to this file instead of stderr; at 16 MiB it moves to FILE.1
     #[arg(long, value_name = "FILE")]
     log_file: Option<PathBuf>,
-    /// error, warn, info or debug
+    /// error, warn, info, debug or trace
     #[arg(long, value_name = "LEVEL", env = "PHANTOM_LOG", default_value = "info")]
     log_level: Level,
     /// Log one JSON object a line

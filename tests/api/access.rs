@@ -24,6 +24,7 @@ fn aim(site: &Site, path: &str) -> (String, String) {
         "/v1/jobs/{id}/trace" => json!({"key": "k", "to": 1}),
         "/v1/nodes/losses" | "/v1/nodes/give-up" => json!({"names": []}),
         "/v1/graphs/{name}/edges" => json!({"at": [1]}),
+        "/v1/graphs/{name}/vertex" => json!({"id": 1, "batch": site.job["batch"]}),
         "/v1/quotas" => json!({"user": "bob", "limits": {"queued_jobs": 1_000_000}}),
         "/v1/grants" | "/v1/grants/revoke" => json!({"pattern": "g", "user": "cat"}),
         _ => json!({"graph": "g"}),
@@ -70,6 +71,7 @@ fn every_route_keeps_one_user_from_what_is_anothers() -> Result<()> {
         "GET /v1/quotas",
         "POST /v1/estimate",
         "POST /v1/graphs/{name}/edges",
+        "POST /v1/graphs/{name}/vertex",
         // These reach only the caller's own snapshots and grants.
         "GET /v1/grants",
         "POST /v1/grants",

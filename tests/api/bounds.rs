@@ -151,6 +151,8 @@ fn drive_the_longest_jobs(driver: &mut Driver, columns: &[String]) -> Result<Val
     driver.drive("POST /v1/jobs/{id}/rows", &done, json!({"top": 1, "with": columns}))?;
     let filter = format!("dst NOT IN ({})", vec!["-1"; MAX_ROWS_REQUEST_BYTES / 4].join(","));
     driver.drive("POST /v1/graphs/{name}/edges", "wide", json!({"at": ids, "edge_where": filter}))?;
+    driver.drive("POST /v1/graphs/{name}/edges", "wide", json!({"at": ids, "latest": u64::MAX}))?;
+    driver.drive("POST /v1/graphs/{name}/vertex", "wide", json!({"id": VERTEX}))?;
 
     // Small numbers swell the most when they are parsed.
     let wrong = json!({"algorithm": "cc", "colours": vec![1; (MAX_JOB_BYTES - 1000) / 2]});

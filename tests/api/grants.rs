@@ -88,6 +88,7 @@ fn a_snapshot_that_was_not_granted_looks_like_one_that_does_not_exist() -> Resul
             ("POST", "/v1/batches".to_owned(), batch),
             ("POST", "/v1/estimate".to_owned(), json!({"graph": name})),
             ("POST", format!("/v1/graphs/{name}/edges"), json!({"at": [1]})),
+            ("POST", format!("/v1/graphs/{name}/vertex"), json!({"id": 1})),
             ("DELETE", format!("/v1/graphs/{name}"), json!({})),
         ];
         let answers = requests.into_iter().map(|(method, path, body)| {
@@ -297,7 +298,7 @@ fn rows_come_from_a_users_snapshot_only_for_those_who_name_its_loader() -> Resul
 }
 
 #[test]
-fn a_cycle_is_traced_on_a_snapshot_that_has_given_up_its_name() -> Result<()> {
+fn a_cycle_is_traced_on_its_own_snapshot_among_those_of_one_name() -> Result<()> {
     let payroll = Payroll::start()?;
     let file = payroll.site.path("open/ring.csv");
     fs::write(&file, "src,dst\n1,2\n2,3\n3,1\n")?;
@@ -306,7 +307,16 @@ fn a_cycle_is_traced_on_a_snapshot_that_has_given_up_its_name() -> Result<()> {
         payroll.with_job(payroll.eve("submit night"), json!({"algorithm": "cycles", "max_length": 3}))?,
     )?;
     payroll.operator("load night").path("--edges", payroll.site.path("open/edges.csv")).succeed()?;
-    payroll.eve(&format!("result {job} --path-to 1")).succeed().map(drop)
+    payroll.eve(&format!("result {job} --path-to 1")).succeed()?;
+    payroll.operator(&format!("result {job} --path-to 1")).succeed()?;
+
+    ensure!(payroll.operator("graphs").succeed()?.stdout.contains("night --loaded-by eve"));
+    let metrics = payroll.site.send(Some(&payroll.eve), "GET", "/metrics", "")?.body;
+    ensure!(metrics.contains(r#"snapshot_vertices{graph="night",loaded_by="eve"} 3"#), "{metrics}");
+    payroll.operator("estimate night --loaded-by eve").succeed()?;
+    payroll.operator("rm --graph night").succeed()?;
+    payroll.operator("rm --graph night").fail(&["--loaded-by eve"])?;
+    payroll.operator("rm --graph night --loaded-by eve").succeed().map(drop)
 }
 
 #[test]

@@ -298,7 +298,7 @@ fn many_reruns_of_a_large_job_at_once_take_the_memory_of_few() -> Result<()> {
             scope.spawn(|| assert_eq!(site.send(Some(&site.bob), "POST", &path, "").unwrap().status, 200));
         }
     });
-    let growth = peak_memory(coordinator)? - before;
+    let growth = peak_memory(coordinator)?.saturating_sub(before);
     ensure!(growth < 256 * MIB, "the coordinator grew by {} MiB", growth / MIB);
     Ok(())
 }
@@ -320,7 +320,33 @@ fn many_small_batches_that_use_a_large_job_take_the_memory_of_one() -> Result<()
             scope.spawn(move || assert_eq!(site.submit_as_bob(key, dependant).unwrap(), 200));
         }
     });
-    let growth = peak_memory(coordinator)? - before;
+    let growth = peak_memory(coordinator)?.saturating_sub(before);
     ensure!(growth < 256 * MIB, "the coordinator grew by {} MiB", growth / MIB);
+    Ok(())
+}
+
+#[test]
+fn a_segment_that_two_snapshots_share_counts_once_against_a_quota() -> Result<()> {
+    let site = Site::start("")?;
+    fs::create_dir(site.path("open/days"))?;
+    let load = |words: &str, day: u64, rows: u64| {
+        let rows = String::from_iter((0..rows).map(|row| format!("{},{}\n", row % 997, row * row % 1009)));
+        fs::write(site.path(&format!("open/days/{day}.csv")), format!("src,dst\n{rows}"))?;
+        let graph: Value = site.command(&site.bob, words).path("--edges", site.path("open/days")).json()?;
+        graph["bytes"].as_u64().context("a size")
+    };
+    let used = || {
+        let quotas: Vec<Value> = site.cluster.command("quota list").json()?;
+        let bobs = quotas.iter().find(|quota| quota["user"] == "bob").context("bob has a quota")?;
+        bobs["used"]["stored_bytes"].as_u64().context("a size")
+    };
+    site.cluster.command("quota set --user bob stored_bytes=1GiB").succeed()?;
+    let monday = load("load monday", 1, 200_000)?;
+    let tuesday = load("load tuesday --like monday", 2, 1000)?;
+    ensure!(monday < tuesday && (tuesday..monday + tuesday / 4).contains(&used()?), "{monday}, {tuesday}");
+    site.command(&site.bob, "rm --graph monday").succeed()?;
+    ensure!(used()? == tuesday);
+    site.command(&site.bob, "rm --graph tuesday").succeed()?;
+    ensure!(used()? == 0);
     Ok(())
 }

@@ -77,11 +77,11 @@ fn a_failed_load_is_remembered_through_a_restart_and_explained_only_to_its_user(
     assert!(metrics(&site, &site.bob)?.contains("\nphantom_failed_loads 2"));
     let users = |token: &str| {
         let loads: Vec<Value> = site.command(token, "failed-loads").json()?;
-        anyhow::Ok(Value::from_iter(loads.iter().map(|load| load["user"].clone())))
+        anyhow::Ok(Value::from_iter(loads.iter().map(|load| json!([load["user"], load["name"]]))))
     };
     assert_eq!(
         json!([users(&site.operator)?, users(&site.ann)?, users(&site.bob)?]),
-        json!([["ann", null], ["ann"], []])
+        json!([[["ann", "b"], [null, "a"]], [["ann", "b"]], []])
     );
     Ok(())
 }

@@ -49,6 +49,27 @@ def test_going_back_keeps_the_search(browse: Browse, cluster: phantom.LocalClust
     expect(page.locator("[data-job]")).to_have_count(1)
 
 
+@pytest.mark.parametrize(("typed", "heading"), [("Slow-0", "Overview"), (RING[0], RING[0])])
+def test_a_search_is_not_taken_for_an_account_before_the_jobs_have_come(
+    browse: Browse, cluster: phantom.LocalCluster, typed: str, heading: str
+) -> None:
+    submit(cluster, "Slow", 1)
+    page = browse(cluster, cluster.dashboard(), ignore_https_errors=True)
+    expect(page.locator("[data-job]").first).to_be_visible()
+    held: list[Route] = []
+    page.route("**/v1/jobs?*", lambda route: held.append(route))
+    page.reload()
+    page.get_by_role("searchbox").fill(typed)
+    page.keyboard.press("Enter")
+    expect(page.locator("#jobs .pending")).to_be_visible()
+    assert page.locator(".found").count() == 0
+    page.route("**/v1/jobs?*", lambda route: route.continue_())
+    for route in held:
+        route.continue_()
+    expect(page.locator(".found, #flow")).to_be_visible()
+    expect(page.locator("main h1")).to_have_text(heading)
+
+
 def test_resumed_jobs_can_be_listed_alone(browse: Browse, cluster: phantom.LocalCluster) -> None:
     def as_after_a_fault(route: Route) -> None:
         jobs = route.fetch().json()

@@ -189,7 +189,7 @@ fn a_neighbours_record_travels_once_for_each_node_and_in_several_turns() -> Resu
     let report: Json = fixture.command("report").json()?;
     // Each vertex has two peers. Its records take 32 bytes, and its totals about 12.
     ensure!(
-        report["bytes_sent"].as_u64().is_some_and(|bytes| (20..48).contains(&(bytes / 40_000 / 2))),
+        report["message_bytes"].as_u64().is_some_and(|bytes| (20..48).contains(&(bytes / 40_000 / 2))),
         "{report}"
     );
     Ok(())

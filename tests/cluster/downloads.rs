@@ -2,7 +2,10 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::io::{BufRead, BufReader};
 use std::path::Path;
+use std::sync::mpsc;
+use std::thread;
 
 use anyhow::{Context, Result};
 use serde_json::json;
@@ -289,11 +292,12 @@ fn a_file_of_the_same_parquet_library_is_not_taken_for_a_result() -> Result<()> 
 fn no_url_is_taken_for_a_local_folder() -> Result<()> {
     let fixture = two_nights()?;
     search(&fixture, "monday")?.succeed()?;
-    for url in ["s3a://lake/night", "gs://lake/night", "S3://lake/night", "s3:/lake/night", "dbfs:/night"] {
+    for url in ["s3a://lake/night", "hdfs://lake/night", "S3://lake/night", "s3:/lake/night", "dbfs:/night"] {
         fixture.command(&format!("result 1 --out {url}")).fail(&["such a URL"])?;
         fixture.command(&format!("export 1 --to {url}")).fail(&["such a URL"])?;
         fixture.submit("monday", &[json!({"algorithm": "cc"})])?.path("--out", url).fail(&["such a URL"])?;
     }
+    fixture.command("export 1 --to iceberg://bank/eu.scores").fail(&["Iceberg's own writer"])?;
     fixture.command("credentials --out gs://lake/keys").fail(&["on a disk"])?;
     fixture.command("generate --model rmat --edges 10 --out s3://lake/data").fail(&["on a disk"]).map(drop)
 }
@@ -318,6 +322,62 @@ fn a_job_that_is_rerun_while_its_batch_is_followed_is_downloaded() -> Result<()>
     fixture.command(&format!("rerun {id}")).succeed()?;
     fixture.cluster.up()?;
     assert!(submit.wait_with_output()?.status.success());
+    assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
+    Ok(())
+}
+
+fn four_machines() -> Result<Fixture> {
+    let fixture = Fixture::start("--nodes 4 --threads 1")?;
+    fixture.command("load monday").path("--edges", fixture.write("monday.csv", "1,2\n")?).succeed()?;
+    Ok(fixture)
+}
+
+/// A batch of a search, which is soon done, and of a job that keeps its command waiting until it is cancelled.
+fn search_beside_an_endless_job(fixture: &Fixture) -> Result<phantom_harness::Command> {
+    let search = json!({"name": "near", "algorithm": "bfs", "sources": [1]});
+    let endless = json!({"name": "endless", "algorithm": "pagerank", "iterations": 1u64 << 40});
+    Ok(fixture.submit("monday", &[search, endless])?.words("--key night"))
+}
+
+fn take_both_copies_of_the_search_away(fixture: &Fixture) -> Result<()> {
+    fixture.await_job("near", |job| job.state == "done")?;
+    // The first and the third are partners, and the other two can still confirm a write.
+    for node in fixture.cluster.status()?.nodes.iter().step_by(2) {
+        node.signal("KILL")?;
+    }
+    fixture.await_job("near", |job| job.error.is_some()).map(drop)
+}
+
+#[test]
+fn a_result_that_was_downloaded_counts_though_its_copies_are_down_when_the_batch_ends() -> Result<()> {
+    let fixture = four_machines()?;
+    let submit = search_beside_an_endless_job(&fixture)?.path("--out", fixture.path("out")).spawn()?;
+    eventually(|| fixture.path("out/near/_SUCCESS").exists().then_some(()).context("it is not downloaded"))?;
+    take_both_copies_of_the_search_away(&fixture)?;
+    fixture.command("cancel 2").succeed()?;
+    let said = String::from_utf8(submit.wait_with_output()?.stderr)?;
+    assert!(said.contains("1 of 2 jobs gave no result") && !said.contains("rerun the job"), "{said}");
+    assert!(said.contains("warning: \"near\" is downloaded"), "{said}");
+    Ok(())
+}
+
+#[test]
+fn a_result_whose_copies_return_before_the_batch_ends_is_downloaded_then() -> Result<()> {
+    let fixture = four_machines()?;
+    search_beside_an_endless_job(&fixture)?.succeed()?;
+    take_both_copies_of_the_search_away(&fixture)?;
+    let mut submit = search_beside_an_endless_job(&fixture)?.path("--out", fixture.path("out")).spawn()?;
+    let stderr = BufReader::new(submit.stderr.take().context("it has a pipe")?);
+    let (say, said) = mpsc::channel();
+    thread::spawn(move || stderr.lines().map_while(Result::ok).try_for_each(|line| say.send(line)));
+    let has_failed = |line: &String| line.contains("cannot be downloaded for now");
+    eventually(|| said.try_iter().find(has_failed).context("the download has not failed"))?;
+    fixture.cluster.up()?;
+    fixture.await_job("near", |job| job.error.is_none() && job.stored_on.len() == 4)?;
+    fixture.command("cancel 2").succeed()?;
+    let said = String::from_iter(said);
+    submit.wait()?;
+    assert!(said.contains("1 of 2 jobs gave no result"), "{said}");
     assert_eq!(names(&fixture.path("out/near")), ["_SUCCESS", "result.parquet"]);
     Ok(())
 }

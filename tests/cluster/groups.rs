@@ -18,7 +18,8 @@ fn any_number_of_groups_agrees_with_the_reference() -> Result<()> {
         fixture.check("g", &sample.reference(), &sample.jobs(FILTERS), &format!("--groups {groups}"))?;
         let report: Json = fixture.command("report").json()?;
         ensure!(report["groups"] == groups, "{report}");
-        ensure!(report["bytes_sent"].as_u64() > Some(0), "{report}");
+        ensure!(report["message_bytes"].as_u64() > Some(0), "{report}");
+        ensure!(report["bytes_sent"].as_u64() > report["message_bytes"].as_u64(), "{report}");
     }
     Ok(())
 }

@@ -41,6 +41,7 @@ fn jobs(name: fn(u64) -> Json) -> Vec<Json> {
         json!({"algorithm": "sssp", "sources": sources, "weight": "amount"}),
         json!({"algorithm": "sssp", "sources_where": "score = 3", "where": "score > 1",
                "weight": format!("1 + 9 * (dst = {third})"), "edge_where": "src < dst OR amount > 800"}),
+        json!({"algorithm": "sssp", "sources": sources, "weight": "amount % 0.05 * 1.1", "paths": true}),
         json!({"algorithm": "leiden", "weight": "amount", "edge_where": "day < DATE '2026-03-03'", "where": "score > 0"}),
     ];
     for (time, window) in [("ts", 4 * 86_400), ("day", 3), ("tick", 9)] {
@@ -116,10 +117,13 @@ fn a_bad_weight_or_time_fails_its_job_alone_and_says_what_to_do() -> Result<()> 
         (reach("time", "ts".into()), "--edge-columns"),
         (reach("direction", "both".into()), r#""out" or "in""#),
         (with(reach("ties", true.into()), "paths", true.into()), "`ties`"),
+        (reach("window", 5.into()), "bound the times with an `edge_where`"),
+        (reach("target", "cy".into()), "`result --path-to`"),
+        (reach("sources", json!({"ann": 0.5})), "they all weigh the same"),
         (rings("window", 5.into()), "need `time`"),
         (with(rings("window", (-1).into()), "time", "amount".into()), "0 or more"),
     ];
-    fixture.submit("g", &jobs.clone().map(|(job, _)| job))?.arg("--wait").fail(&["14 of 17 jobs"])?;
+    fixture.submit("g", &jobs.clone().map(|(job, _)| job))?.arg("--wait").fail(&["17 of 20 jobs"])?;
     for (status, (job, clue)) in fixture.cluster.jobs()?.iter().zip(jobs) {
         ensure!(status.error.as_deref().unwrap_or_default().contains(clue), "{job}: {status:?}");
     }
@@ -133,7 +137,7 @@ fn a_bad_weight_or_time_fails_its_job_alone_and_says_what_to_do() -> Result<()> 
 }
 
 #[test]
-fn the_path_to_a_source_of_cycles_is_the_payments_of_its_ring() -> Result<()> {
+fn the_path_to_a_vertex_of_cycles_is_the_payments_of_its_ring() -> Result<()> {
     let fixture = Fixture::start("--nodes 3 --threads 1")?;
     // The way back from b comes too early, and that from c is too small or too late.
     let rows = "a,b,90,5\na,b,91,1\nb,a,99,0\nb,c,80,6\nc,a,1,7\nc,a,75,50\nc,d,70,7\nd,a,60,9\nd,e,50,9\n";
@@ -146,15 +150,17 @@ fn the_path_to_a_source_of_cycles_is_the_payments_of_its_ring() -> Result<()> {
         json!({"algorithm": "cycles", "max_length": 5, "sources": ["c"]}),
     ];
     fixture.submit("g", &jobs)?.arg("--wait").succeed()?;
-    let ring: Json = fixture.command("result 2 --path-to a").json()?;
+    let ring: Json = fixture.command("result 2 --path-to c").json()?;
     let payment = |(src, dst, amount, ts)| json!({"src": src, "dst": dst, "amount": amount, "ts": ts});
     let expected = [("a", "b", 90, 5), ("b", "c", 80, 6), ("c", "d", 70, 7), ("d", "a", 60, 9)];
     ensure!(ring == json!(expected.map(payment)), "{ring}");
+    // That ring is a's own, but b has a shorter one through it.
+    let ring: Json = fixture.command("result 2 --path-to a").json()?;
+    ensure!(ring == json!([("b", "a", 99, 0), ("a", "b", 91, 1)].map(payment)), "{ring}");
     let ring: Vec<Json> = fixture.command("result 3 --path-to c").json()?;
     ensure!(ring.iter().map(|row| &row["dst"]).eq(["a", "b", "c"]), "{ring:?}");
-    for member_only in ["2 --path-to c", "2 --path-to e", "3 --path-to a"] {
-        fixture.command(&format!("result {member_only}")).fail(&["no cycle that starts at"])?;
-    }
+    fixture.command("result 2 --path-to e").fail(&["no cycle through"])?;
+    fixture.command("result 3 --path-to a").fail(&["no cycle that starts at"])?;
     ensure!(fixture.cluster.jobs()?.len() == jobs.len(), "the searches leave no job behind");
     Ok(())
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use phantom_catalogue::Backup;
 use phantom_harness::{Cluster, Command, JobStatus, eventually};
 use phantom_runtime::version::{CATALOGUE, Format, LOCAL_CLUSTER, NODE_FOLDER, OUTPUT, SHARD};
-use serde_json::Value as Json;
+use serde_json::{Value as Json, json};
 use tempfile::TempDir;
 
 use crate::fixture::{BINARY, files_under};
@@ -81,9 +81,12 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
         let fresh = TempDir::new()?;
         let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));
         submit.arg(input.join("jobs.jsonl")).path("--out", &fresh).succeed()?;
+        // Only input that needs any flags has this file.
+        let flags = fs::read_to_string(input.join("flags")).unwrap_or_default();
         for results in [stored, fresh] {
             let verify = cluster.command("verify").arg(input.join("jobs.jsonl")).path("--results", &results);
             verify
+                .words(&flags)
                 .path("--edges", input.join("edges.csv"))
                 .path("--vertices", input.join("vertices.csv"))
                 .succeed()?;
@@ -170,6 +173,56 @@ fn every_stored_fixture_is_opened_or_refused_untouched() -> Result<()> {
             check_refused_untouched(&cluster, &cluster)
         };
         outcome.with_context(|| format!("the fixture {name}"))?;
+    }
+    Ok(())
+}
+
+/// The fixture has the jobs `groups` of `leiden` and `rings` of `cycles` with `members`, from before they gave `label` and `origin`.
+#[test]
+fn results_that_lack_a_later_column_are_read_and_used_without_it() -> Result<()> {
+    let root = TempDir::new()?;
+    let archive = Path::new(FIXTURES).join("results-without-label-and-origin.tgz");
+    Command::new("tar", "-x").path("-f", archive).path("-C", &root).succeed()?;
+    let cluster = Cluster::start(BINARY, root.path().join("cluster"), "")?;
+    let ask = |words: &str| cluster.command(words).json::<Json>();
+    let rows = json!({"groups": {"id": "a", "community": "a"}, "rings": {"id": "a", "length": 3}});
+    assert_eq!(ask("vertex g a --batch 1")?["results"], rows);
+    for (name, lacking) in [("groups", "label"), ("rings", "origin")] {
+        let mut row = rows[name].clone();
+        row["risk"] = 0.5.into();
+        // The client picks more than the nodes will.
+        for top in [1, 20_000] {
+            let words = format!("result {name} --batch 1 --top {top}");
+            assert_eq!(ask(&format!("{words} --with risk"))?[0], row);
+            cluster.command(&format!("{words} --by {lacking}")).fail(&["run the job again"])?;
+        }
+    }
+    assert_eq!(ask("result rings --batch 1 --path-to a")?.as_array().map(Vec::len), Some(3));
+    cluster.command("result rings --batch 1 --path-to b").fail(&["no `origin`"])?;
+
+    // A load shows a table's columns.
+    let path = |name: &str| root.path().join(name);
+    cluster.command("result rings --batch 1").path("--out", path("one")).succeed()?;
+    cluster.command("export --batch 1 --join").path("--to", path("joined")).succeed()?;
+    fs::write(path("edges.csv"), "src,dst\na,b\n")?;
+    for (name, columns) in
+        [("one", json!({"length": 3})), ("joined", json!({"groups_community": "a", "rings_length": 3}))]
+    {
+        let load = cluster.command("load").arg(name).path("--edges", path("edges.csv"));
+        load.path("--vertices", path(name)).succeed()?;
+        assert_eq!(ask(&format!("vertex {name} a"))?["properties"], columns);
+    }
+    let job = |name, filter| json!({"name": name, "algorithm": "cc", "uses": {"r": 2}, "where": filter});
+    fs::write(
+        path("jobs.jsonl"),
+        format!("{}\n{}", job("known", "r.length = 3"), job("later", "r.origin IS NULL")),
+    )?;
+    for graph in ["g", "one"] {
+        cluster
+            .command("submit --wait")
+            .arg(graph)
+            .arg(path("jobs.jsonl"))
+            .fail(&["1 of 2 jobs", "r.origin"])?;
     }
     Ok(())
 }

@@ -5,6 +5,7 @@ use serde_json::{Value as Json, json};
 
 use crate::aggregates::payments;
 use crate::fixture::Fixture;
+use crate::samples::noise;
 
 fn every_algorithm() -> Vec<Json> {
     let some = "score = 7";
@@ -89,5 +90,74 @@ fn paths_keep_to_the_window_and_a_bad_filter_or_weight_fails_only_its_job() -> R
             fixture.command(&format!("result {} --path-to {vertex}", fixture.job(name)?.id)).json()?;
         ensure!(path.as_array().map(Vec::len) == Some(3), "{name}: {path}");
     }
+    Ok(())
+}
+
+#[test]
+fn jobs_whose_filters_keep_few_edges_give_the_references_answers() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 2")?;
+    // Pairs have several rows, many have twins, and one has more rows than a chunk.
+    let ends = |row: u64| match row {
+        ..70_000 => [1, 2],
+        _ => [noise(row / 3) % 1500, (noise(row / 3) % 1500 + 1460 + noise(row / 2 + 9) % 80) % 1500],
+    };
+    let payment = |row: u64| {
+        format!("{},{},{},{}\n", ends(row)[0], ends(row)[1], noise(row + 1) % 1000, noise(row + 2) % 100)
+    };
+    let tables = [
+        fixture.write(
+            "edges.csv",
+            format!("src,dst,amount,t\n{}", String::from_iter((0..220_000).map(payment))),
+        )?,
+        fixture.write("ids.csv", "id\n0\n")?,
+    ];
+    let sources = "id % 50 = 1";
+    let kinds = [
+        json!({"algorithm": "sssp", "sources_where": sources, "weight": "amount"}),
+        json!({"algorithm": "temporal_reach", "sources_where": sources, "time": "t", "paths": true}),
+        json!({"algorithm": "cycles", "max_length": 4, "time": "t", "window": 30, "members": true}),
+        json!({"algorithm": "leiden", "weight": "amount", "where": "id % 9 > 0"}),
+        json!({"algorithm": "pagerank", "weight": "amount"}),
+        json!({"algorithm": "pagerank", "direction": "both", "weight": "amount"}),
+        json!({"algorithm": "pagerank"}),
+        json!({"algorithm": "kcore"}),
+        json!({"algorithm": "cc"}),
+    ];
+    let mut jobs = Vec::new();
+    for mut job in kinds {
+        for filter in ["amount > 970", "amount > 950 AND t < 60", "amount > 2000"] {
+            job["edge_where"] = filter.into();
+            jobs.push(job.clone());
+        }
+    }
+    fixture.load_and_verify(
+        "g",
+        &tables,
+        "--edge-columns amount,t",
+        &jobs,
+        ["--groups 1 --no-sharing", "--groups 1"],
+    )
+}
+
+#[test]
+fn weighted_pageranks_of_wide_windows_share_a_pass_in_which_one_fails_alone() -> Result<()> {
+    let fixture = Fixture::start("--nodes 3 --threads 2")?;
+    // Half of the pairs have several rows, one has more than a chunk, and only the last window has the negative amount.
+    let payment = |row: u64| {
+        let pair = if row.is_multiple_of(2) { row } else { row / 8 * 8 + 1 };
+        let [src, dst] = if row < 70_000 { [1, 2] } else { [noise(pair) % 1500, noise(pair + 9) % 1500] };
+        format!("{src},{dst},{},{}\n", noise(row + 1) % 1000, noise(row + 2) % 100)
+    };
+    let rows = String::from_iter((0..220_000).map(payment));
+    let tables = [
+        fixture.write("edges.csv", format!("src,dst,amount,t\n{rows}3,4,-1,200\n"))?,
+        fixture.write("ids.csv", "id\n0\n")?,
+    ];
+    let job = |(number, filter): (usize, &str)| json!({"name": format!("window-{number}"), "algorithm": "pagerank", "weight": "amount", "edge_where": filter});
+    let filters = ["t BETWEEN 40 AND 99", "t < 60", "t < 80 AND src <> 5", "t = 7", "t < 0", "t > 20"];
+    let jobs = Vec::from_iter(filters.into_iter().enumerate().map(job));
+    let sound = &jobs[..jobs.len() - 1];
+    fixture.load_and_verify("g", &tables, "--edge-columns amount,t", sound, ["--groups 1"; 2])?;
+    fixture.submit("g", &jobs)?.words("--groups 1 --wait").fail(&["1 of 6", "window-5", "from 3 to 4"])?;
     Ok(())
 }

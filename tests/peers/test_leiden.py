@@ -2,7 +2,9 @@
 
 import json
 import random
+import statistics
 import subprocess
+from collections import Counter
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -144,7 +146,7 @@ def test_weighted_communities_are_as_good_as_igraphs(
 def test_verify_accepts_igraphs_communities_and_names_what_is_wrong_with_others(
     binary: Path, tmp_path: Path, family: str
 ) -> None:
-    names = ["right", "misnamed", "apart", "poor"]
+    names = ["right", "misnamed", "apart", "poor", "relabelled"]
     graph = write(tmp_path, family, [{"name": name, "algorithm": "leiden"} for name in names])
     right = by_smallest_id(peer(graph, 1))
     largest = {label: vertex for vertex, label in enumerate(right)}
@@ -153,13 +155,16 @@ def test_verify_accepts_igraphs_communities_and_names_what_is_wrong_with_others(
     )
     answers = {
         "right": right,
+        "relabelled": right,
         "misnamed": [largest[label] for label in right],
         "apart": [0 if vertex == far else label for vertex, label in enumerate(right)],
         "poor": by_smallest_id(graph.connected_components().membership),
     }
     for name, labels in answers.items():
         (tmp_path / "results" / name).mkdir(parents=True)
-        table = pa.table({"id": range(graph.vcount()), "community": labels})
+        numbers = {label: number + (name == "relabelled") for number, label in enumerate(sorted(set(labels)))}
+        lasting = [numbers[label] for label in labels]
+        table = pa.table({"id": range(graph.vcount()), "community": labels, "label": lasting})
         pq.write_table(table, tmp_path / "results" / name / "part.parquet")
 
     verdicts = json.loads(
@@ -170,3 +175,45 @@ def test_verify_accepts_igraphs_communities_and_names_what_is_wrong_with_others(
     assert "smallest id" in errors["misnamed"]
     assert "connected" in errors["apart"]
     assert "modularity" in errors["poor"]
+    assert "has the label" in errors["relabelled"]
+
+
+def inherited(communities: list[int], start: list[int | None]) -> list[int]:
+    """The labels, by the manual's rule."""
+    shares = Counter((value, own) for value, own in zip(start, communities, strict=True) if value is not None)
+    offered: dict[int, int] = {}
+    for value, own in sorted(shares, key=lambda pair: (-shares[pair], pair[1])):
+        offered.setdefault(value, own)
+    taken: dict[int, int] = {}
+    for value, own in sorted(offered.items(), key=lambda pair: (-shares[pair], pair[0])):
+        taken.setdefault(own, value)
+    new = sorted(set(communities) - set(taken))
+    taken |= {own: number for number, own in enumerate(new, max(offered, default=-1) + 1)}
+    return [taken[own] for own in communities]
+
+
+@pytest.mark.parametrize("family", FAMILIES)
+@pytest.mark.parametrize("change", [0.003, 0.06, 0.5])
+def test_communities_keep_last_nights_labels_as_well_as_igraphs(
+    binary: Path, cluster: str, tmp_path: Path, family: str, change: float
+) -> None:
+    graph = write(tmp_path, family, [{"name": "job", "algorithm": "leiden", "start": "was"}])
+    before = graph.subgraph_edges([e for e in graph.es if random.random() > change], delete_vertices=False)
+    start = [7 * own - 20 if random.random() > change else None for own in peer(before, 1)]
+    pq.write_table(pa.table({"id": range(graph.vcount()), "was": start}), tmp_path / "vertices.parquet")
+    solve_and_verify(binary, cluster, tmp_path, f"{family}-{change}", SOURCE)
+
+    found = pq.read_table(tmp_path / "results" / "job").sort_by("id").to_pydict()
+    assert found["label"] == inherited(found["community"], start)
+    inside = [e for e in graph.es if start[e.source] is not None and start[e.source] == start[e.target]]
+    pieces = graph.subgraph_edges(inside, delete_vertices=False).connected_components().membership
+    runs = [
+        graph.community_leiden("modularity", initial_membership=pieces, n_iterations=-1) for _ in range(3)
+    ]
+
+    def kept(communities: list[int]) -> float:
+        labels = inherited(by_smallest_id(communities), start)
+        return statistics.mean(new == old for new, old in zip(labels, start, strict=True) if old is not None)
+
+    assert graph.modularity(found["community"]) >= min(run.modularity for run in runs) - 0.01
+    assert kept(found["community"]) >= min(kept(run.membership) for run in runs) - 0.05

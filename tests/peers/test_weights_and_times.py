@@ -42,7 +42,14 @@ def sssp(db: duckdb.DuckDBPyConnection, job: Job) -> pa.Table:
         matrix[src, dst] = weight
     distance = dijkstra(csgraph_from_dense(matrix, null_value=np.inf), indices=job["sources"], min_only=True)
     reached = np.flatnonzero(np.isfinite(distance))
-    return pa.table({"id": reached, "distance": distance[reached]})
+    table = pa.table({"id": reached, "distance": distance[reached]})
+    if not job.get("paths"):
+        return table
+    is_shortest = np.isfinite(matrix) & (distance[:, None] + matrix == distance)
+    hops = dijkstra(is_shortest, indices=job["sources"], min_only=True, unweighted=True)
+    is_parent = is_shortest & (hops[:, None] + 1 == hops)
+    parents = pa.array(is_parent.argmax(axis=0)[reached], mask=hops[reached] == 0)
+    return table.append_column("parent", parents)
 
 
 def temporal_reach(db: duckdb.DuckDBPyConnection, job: Job) -> pa.Table:
@@ -70,6 +77,7 @@ def temporal_reach(db: duckdb.DuckDBPyConnection, job: Job) -> pa.Table:
 def cycles(db: duckdb.DuckDBPyConnection, job: Job) -> pa.Table:
     time = "epoch(ts)" if job["time"] == "ts" else job["time"]
     member = "unnest(vertices)" if job.get("members") else "source"
+    origin = ", source AS origin" if job.get("members") else ""
     return db.sql(f"""
         WITH RECURSIVE paths(source, vertices, first, last) AS (
             SELECT src, [dst], {time}, {time} FROM e WHERE src IN {job.get("sources", [*range(ACCOUNTS)])}
@@ -79,12 +87,16 @@ def cycles(db: duckdb.DuckDBPyConnection, job: Job) -> pa.Table:
         shortest AS (
             FROM paths WHERE vertices[-1] = source
             QUALIFY len(vertices) = min(len(vertices)) OVER (PARTITION BY source))
-        SELECT id, min(length) AS length
-        FROM (SELECT {member} AS id, len(vertices) AS length FROM shortest) GROUP BY id""").to_arrow_table()
+        SELECT DISTINCT ON (id) id, length {origin}
+        FROM (SELECT {member} AS id, len(vertices) AS length, source FROM shortest)
+        ORDER BY id, length, source""").to_arrow_table()
 
 
 def jobs() -> list[Job]:
-    plain: list[Job] = [{"algorithm": "sssp", "sources": [3, 40], "weight": "amount * 3"}]
+    plain: list[Job] = [
+        {"algorithm": "sssp", "sources": [3, 40], "weight": "amount * 3"},
+        {"algorithm": "sssp", "sources": [3, 40], "weight": "amount * 4 % 2", "paths": True},
+    ]
     for time in ["tick", "day", "ts"]:
         reach = {"algorithm": "temporal_reach", "sources": [1, 8], "time": time}
         rings = {"algorithm": "cycles", "time": time}

@@ -108,6 +108,24 @@ def test_what_closes_nothing_in_a_root_goes_ahead() -> None:
     cluster.run("load", "mine", *wages(file), token=eve)
 
 
+def test_a_user_can_close_a_column_only_once_her_files_of_it_are_gone() -> None:
+    file = write(ROOT / "pay.csv")
+    staff = write(ROOT / "staff.csv", "id,team\n1,red\n")
+    cluster = Cluster(2, "--load-root", str(ROOT))
+    ann = cluster.user("ann")
+    eve = cluster.json("token", "issue", "eve")["token"]
+    cluster.run("load", "pay", *wages(file), "--vertices", staff, token=ann)
+    assert_refused(cluster, "grant", "pay*", *CLOSING, token=ann)
+    assert "no snapshot" in cluster.attempt("edges", "pay", "--at", "1", token=eve).stderr
+
+    file.unlink()
+    cluster.run("grant", "pay*", *CLOSING, token=ann)
+    rows = cluster.attempt("edges", "pay", "--at", "1", "--loaded-by", "ann", token=eve)
+    assert rows.returncode == 0 and "4711" not in rows.stdout
+    assert_refused(cluster, "load", "pay-2", *wages(write(file)), token=ann)
+    cluster.run("load", "pay-2", "--edges", file, token=ann)
+
+
 def check_later_root(root: Path) -> None:
     file = write(SCRATCH / "disk/monday/pay.csv")
     ROOT.symlink_to(SCRATCH / "disk")

@@ -74,3 +74,46 @@ def test_one_machine_of_two_does_not_vouch_for_a_clone_with_the_same_machine_and
     cluster.start_coordinator(0, "head")
     until("the second node", lambda: "1 of 2 nodes are up" in client.attempt("status").stdout)
     assert "start more of a;" in client.status()["waiting"]
+
+
+def check_two_live_clones(survivor: str, nodes_move: bool) -> None:
+    """Both run, and the nodes stay with the original or move to the clone. Then one of the two ends."""
+    cluster = Loopback()
+    original = cluster.start_coordinator(0, "head")
+    for machine in "abc":
+        cluster.start_node(machine)
+    clients = [cluster.client(0), cluster.client(1)]
+    until("the nodes", lambda: "3 of 3 nodes are up" in clients[0].attempt("status").stdout)
+    edges = write_file("src,dst\n1,2\n")
+    clients[0].run("load", "before", "--edges", edges)
+
+    original.send_signal(signal.SIGSTOP)
+    shutil.copytree(SCRATCH / "coordinator-0", SCRATCH / "coordinator-1")
+    if not nodes_move:
+        original.send_signal(signal.SIGCONT)
+    clone = cluster.start_coordinator(1, "head")
+    clients[nodes_move].run("load", "after", "--edges", edges)
+    original.send_signal(signal.SIGCONT)
+    if nodes_move:
+        until("the original to be unready", lambda: status_of(0, "/readyz") == 503)
+
+    ended = clone if survivor == "original" else original
+    ended.kill()
+    listed = clients[survivor == "clone"].json("graphs")
+    assert [graph["name"] for graph in listed] == ["before", "after"]
+
+
+def test_a_clone_takes_over_from_the_original_that_it_ran_beside() -> None:
+    check_two_live_clones("clone", nodes_move=False)
+
+
+def test_the_original_goes_on_when_a_clone_that_had_no_nodes_ends() -> None:
+    check_two_live_clones("original", nodes_move=False)
+
+
+def test_a_clone_that_has_the_nodes_goes_on_when_the_original_ends() -> None:
+    check_two_live_clones("clone", nodes_move=True)
+
+
+def test_the_original_takes_over_again_from_a_clone_that_had_the_nodes() -> None:
+    check_two_live_clones("original", nodes_move=True)

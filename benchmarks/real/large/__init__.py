@@ -10,7 +10,7 @@ the first three addresses as hosts. Everything uses TLS, except the figures that
     machine 0              falls silent for good after --lose-after jobs have ended
     machine 1              is the head: it runs the leading coordinator and the client, and prints the figures
     machine 2              runs a standby coordinator
-    the last machine       is confined to one core after --slow-after jobs have ended
+    the middle machine     is confined to one core after --slow-after jobs have ended
     all the healthy ones   check the results as they come, at a low priority, with `phantom verify-lifted`
 
 A checked result is removed when a disk runs short. docs/real-size.md has the settings for each size.
@@ -41,7 +41,7 @@ def add_arguments(parser):
     add("--jobs", type=int, default=200, help="run only the first so many")
     add("--groups", help="for `submit`")
 
-    add("--nodes", type=int, help="in all [default: one on each machine]")
+    add("--nodes", type=int, help="in all; with more than one a machine, 1 and 2 have none")
     add("--racks", type=int, help="deal the machines to this many racks, in runs [default: no labels]")
     add("--threads", help="of each node")
     add("--memory", help="of each node; leave the checker 3 GiB and 8 bytes for each vertex of its slice")

@@ -32,6 +32,7 @@ class Member:
     def take_part(self):
         signal.signal(signal.SIGTERM, signal.default_int_handler)
         self.args.out.mkdir(parents=True, exist_ok=True)
+        (self.args.out / "rank").write_text(str(self.rank))
         with self.cleanup:
             night = self.new_folder(self.args.scratch, "night")
             generate = ["generate", *self.plan.graph_flags(), "--jobs-only", "--out", night]
@@ -115,7 +116,7 @@ class Member:
         join = self.plan.listed(self.plan.node_ports)
         rack = self.plan.rack_of(self.rank)
         settings = flags(join=join, rack=rack, threads=self.args.threads, memory=self.args.memory)
-        return self.start_phantom("node", f"node-{number}", settings)
+        return self.start_phantom("node", f"node-{number}", [*settings, *flags(log_level="trace")])
 
     def join_head(self):
         deadline = time.time() + self.args.give_up
@@ -198,21 +199,31 @@ class Member:
     def sample(self):
         """No node is waited for, so the figures of one that has crashed can still be read."""
         tick = os.sysconf("SC_CLK_TCK")
-        seconds = 0.0
+        node_user = node_system = 0.0
         peaks = []
         for node in self.nodes:
             times = Path(f"/proc/{node.pid}/stat").read_text().rsplit(")")[-1].split()[11:13]
-            seconds += sum(map(int, times)) / tick
+            node_user += int(times[0]) / tick
+            node_system += int(times[1]) / tick
             status = Path(f"/proc/{node.pid}/status").read_text().splitlines()
             peaks += [int(line.split()[1]) << 10 for line in status if line.startswith("VmHWM")]
-        user, nice, system, _, _, hard, soft, stolen = map(int, Path("/proc/stat").read_text().split()[1:9])
+        ticks = map(int, Path("/proc/stat").read_text().split()[1:9])
+        user, nice, system, idle, disk_wait, hard, soft, stolen = (count / tick for count in ticks)
+        paging = dict(line.split() for line in Path("/proc/vmstat").read_text().splitlines())
         interfaces = [line.split(":") for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
         disk = shutil.disk_usage(self.args.scratch)
         return {
             "cores": len(os.sched_getaffinity(0)),
-            "node_seconds": seconds,
-            "machine_seconds": (user + nice + system + hard + soft) / tick,
-            "stolen_seconds": stolen / tick,
+            "node_seconds": node_user + node_system,
+            "node_user_seconds": node_user,
+            "node_system_seconds": node_system,
+            "machine_seconds": user + nice + system + hard + soft,
+            "check_seconds": nice,
+            "other_seconds": user + system + hard + soft - node_user - node_system,
+            "disk_wait_seconds": disk_wait,
+            "idle_seconds": idle,
+            "stolen_seconds": stolen,
+            "written": int(paging["pgpgout"]) << 10,
             "peak": sum(peaks),
             "largest_peak": max(peaks, default=0),
             "crashed": len(self.nodes) - len(peaks),

@@ -16,7 +16,8 @@ class Plan:
             raise SystemExit("a large night needs four machines")
         self.nodes = args.nodes or self.machines
         self.lost = LOST if args.lose_after is not None else None
-        self.slow = self.machines - 1 if args.slow_after is not None else None
+        # The last machines of a large cluster are spares, whose speed would not matter.
+        self.slow = max(3, self.machines // 2) if args.slow_after is not None else None
 
         # A team checks some of the jobs, and each of its machines one slice of their shards.
         healthy = [rank for rank in range(self.machines) if rank not in (self.lost, self.slow)]
@@ -38,7 +39,10 @@ class Plan:
         return ",".join(f"{scheme}{self.args.addresses[rank]}:{port}" for rank, port in ports.items())
 
     def nodes_on(self, rank):
-        return len(range(rank, self.nodes, self.machines))
+        """A coordinator would be starved among many nodes, so its machine then has none."""
+        is_crowded = self.nodes > self.machines
+        hosts = [host for host in range(self.machines) if not (is_crowded and host in COORDINATORS)]
+        return len(range(hosts.index(rank), self.nodes, len(hosts))) if rank in hosts else 0
 
     def rack_of(self, rank: int) -> str | None:
         return f"rack-{rank * self.args.racks // self.machines:02}" if self.args.racks else None

@@ -1,14 +1,15 @@
 //! SQL's aggregate functions over each vertex's edges or neighbours, of expressions that read the columns of both ends.
 //!
 //! It is a join of the edges with the vertices, grouped by one end. Each distinct expression takes one superstep.
-//! A job that needs more of the edges than their ends is given its totals ready made, from the stored rows.
+//! A job that needs more of the edges than their ends is given its totals ready made, from the stored rows. So is
+//! one with sources, which alone have a row.
 
 use phantom_engine::{Direction, EdgeRuns, Error, Graph, Needs, Over, Result};
 use phantom_filter::Quantity;
-use phantom_format::jobs::{Measure, OverRows, Totals};
+use phantom_format::jobs::{Measure, Numbers, OverRows, Totals};
 use serde::Deserialize;
 
-use crate::algorithm::{Planned, SharedAlgorithm};
+use crate::algorithm::{Planned, SharedAlgorithm, Sources};
 use crate::values::Values;
 
 #[derive(Deserialize)]
@@ -22,12 +23,17 @@ pub struct Aggregate {
 }
 
 impl SharedAlgorithm for Aggregate {
+    const SOURCES: Sources = Sources::Optional;
     const HAS_CHOSEN_COLUMNS: bool = true;
     const LANES: usize = 1;
     const IS_DENSE: bool = true;
 
     fn columns(&self) -> &'static [&'static str] {
         &[]
+    }
+
+    fn check_types(&self, types: &[Option<Numbers>]) -> Result<(), String> {
+        self.values.check_types(types)
     }
 
     fn chosen_columns(&self) -> Vec<String> {
@@ -90,7 +96,7 @@ impl SharedAlgorithm for Aggregate {
             let totals = graph.gather(*direction, *over, &readings, fold).await?;
             kept.push(values.finish(graph, number, &vertices, &totals).await?);
         }
-        let output = values.output(graph, &vertices, &kept).await?;
+        let output = values.output(graph, &vertices, &kept, None).await?;
         graph.answer(0, output).await;
         Ok(())
     }

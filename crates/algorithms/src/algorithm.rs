@@ -1,9 +1,11 @@
 //! What an algorithm provides: an [`Algorithm`] is written for one job, and a [`SharedAlgorithm`] for many at once.
 
 use phantom_engine::{Graph, Narrowing, Needs, Output, Result, rehearse};
-use phantom_format::jobs::{Measure, Share, Wanted};
+use phantom_format::jobs::{Measure, Numbers, Share, Wanted};
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
+
+use crate::spread::Spread;
 
 /// An algorithm for one job. The type holds that job's parameters, read from its line of the batch.
 ///
@@ -15,16 +17,29 @@ pub trait Algorithm: DeserializeOwned + Send + Sync + 'static {
     /// Whether a job may have a `stop_where`, which the program then finds in [`Graph::stops`].
     const HAS_STOPS: bool = false;
 
+    /// Whether it can do without the edges that have no [value](Self::edge_values).
+    const THINNING: Thinning = Thinning::Never;
+
     /// The names of the output's columns beside `id`.
     fn columns(&self) -> &'static [&'static str];
 
     /// Computes one job's output. It runs on every node, and must keep the [engine's rules](phantom_engine).
     fn run(&self, graph: &mut Graph) -> impl Future<Output = Result<Output>> + Send;
 
+    /// What it reads from the vertices' columns. The program finds each by its position, in [`Graph::readings`].
+    fn measures(&self) -> Vec<Measure> {
+        Vec::new()
+    }
+
     /// What it wants to know of each edge's passing rows, given whether the job has an `edge_where`. A program that wants anything
     /// has that filter applied only to those [values](Graph::edge_map_with), and not to its other supersteps.
     fn edge_values(&self, _has_edge_filter: bool) -> Option<Wanted> {
         None
+    }
+
+    /// All that a job with sources can get to, if its output depends on nothing else.
+    fn spreads(&self) -> Vec<Spread> {
+        Vec::new()
     }
 
     /// What it has aggregated over the stored rows of the edges, if it [needs those](Self::needs_stored_rows).
@@ -64,8 +79,17 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
     /// Whether its jobs have [`chosen_columns`](Self::chosen_columns), so that no column's name says what it holds.
     const HAS_CHOSEN_COLUMNS: bool = false;
 
+    /// As in [`Algorithm`].
+    const THINNING: Thinning = Thinning::Never;
+
     /// The most lanes that are worth running at once. It is a power of two.
     const LANES: usize;
+
+    /// About how many [summed sources](Self::summed_sources) run at once in the memory of one lane.
+    const SOURCES_A_LANE: usize = 1;
+
+    /// Whether jobs that want the [sums](Wanted::Sum) of one weight may share a pass although their `edge_where`s differ.
+    const LANES_HAVE_OWN_SUMS: bool = false;
 
     /// Whether every superstep reads all the edges, so that its passes keep a node's cores busy without any other.
     const IS_DENSE: bool = false;
@@ -83,9 +107,19 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
         Vec::new()
     }
 
+    /// Refuses a job for the types of its measures, before it is queued. That of one which reads a result is not known yet.
+    fn check_types(&self, _types: &[Option<Numbers>]) -> Result<(), String> {
+        Ok(())
+    }
+
     /// As in [`Algorithm`]. The program finds each job's in [`Graph::edges_of`].
     fn edge_values(&self, _has_edge_filter: bool) -> Option<Wanted> {
         None
+    }
+
+    /// As in [`Algorithm`].
+    fn spreads(&self) -> Vec<Spread> {
+        Vec::new()
     }
 
     /// As in [`Algorithm`].
@@ -158,6 +192,18 @@ pub(crate) fn kept<A>(jobs: &[Planned<A>], narrowing: Narrowing) -> impl Iterato
     jobs.iter().enumerate().filter(move |&(job, _)| narrowing.keeps(job)).map(|(_, planned)| planned)
 }
 
+/// What a pass may leave out if few of the edges have a value for any of its jobs. That depends on the memory that is spare, so neither
+/// the output nor what a checkpoint means may depend on it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Thinning {
+    /// Nothing.
+    Never,
+    /// The other edges, from the blocks. The program reads values only by those, and never by the layout's lists, which stay whole.
+    Blocks,
+    /// The other edges, from the blocks and from the lists.
+    Lists,
+}
+
 /// Whether an algorithm's jobs name `sources`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Sources {
@@ -177,6 +223,7 @@ pub(crate) struct Alone<A>(A);
 impl<A: Algorithm> SharedAlgorithm for Alone<A> {
     const SOURCES: Sources = A::SOURCES;
     const HAS_STOPS: bool = A::HAS_STOPS;
+    const THINNING: Thinning = A::THINNING;
     const LANES: usize = 1;
 
     fn columns(&self) -> &'static [&'static str] {
@@ -203,6 +250,14 @@ impl<A: Algorithm> SharedAlgorithm for Alone<A> {
 
     fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
         self.0.edge_values(has_edge_filter)
+    }
+
+    fn measures(&self) -> Vec<Measure> {
+        self.0.measures()
+    }
+
+    fn spreads(&self) -> Vec<Spread> {
+        self.0.spreads()
     }
 
     fn row_measures(&self) -> Vec<Measure> {

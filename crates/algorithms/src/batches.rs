@@ -69,6 +69,11 @@ impl Batches {
         graph.next_round(&self.progress).map(|()| true)
     }
 
+    /// The load of a batch that uses no relay, and is so many times as large as is wanted.
+    pub fn load_of(times: f64) -> f64 {
+        LOAD * times
+    }
+
     /// The share of the work that is done.
     pub fn done(&self) -> f64 {
         1.0 - self.progress.left as f64 / self.work.max(1) as f64

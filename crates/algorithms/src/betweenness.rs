@@ -33,6 +33,7 @@ fn dependency(sigma: f64, sum: f64) -> Dependency {
 impl SharedAlgorithm for Betweenness {
     const SOURCES: Sources = Sources::Optional;
     const LANES: usize = ShortestPaths::LANES;
+    const SOURCES_A_LANE: usize = 3;
 
     fn columns(&self) -> &'static [&'static str] {
         &["score"]

@@ -11,6 +11,7 @@ use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources, kept};
+use crate::spread::Spread;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -33,6 +34,10 @@ impl SharedAlgorithm for Bfs {
 
     fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
         has_edge_filter.then_some(Wanted::Presence)
+    }
+
+    fn spreads(&self) -> Vec<Spread> {
+        vec![Spread::new(self.direction, self.max_depth)]
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {

@@ -4,6 +4,8 @@
 //! commonest among their in- and out-neighbours, and the smallest of those if several tie. A neighbour on both
 //! sides counts twice, and a vertex with no neighbour keeps its label.
 
+use std::hint::select_unpredictable;
+
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{Direction, Edges, Graph, Key, Output, Protocol, Result, Row};
 use serde::Deserialize;
@@ -31,7 +33,11 @@ impl Algorithm for Communities {
         drop(edges);
 
         graph.vertex_map(&vertices, |v| voters.set(v, Voter { label: v.key(), votes: 0 }));
-        for _ in 0..self.iterations.unwrap_or(10) {
+        let iterations = self.iterations.unwrap_or(10);
+        for iteration in 0..iterations {
+            if iteration.is_multiple_of(iterations.div_ceil(100)) {
+                graph.report_progress(iteration as f64 / iterations as f64);
+            }
             graph.sparse_push(&Vote, &voters, &vertices, &vertices).await?;
             graph.vertex_map(&vertices, |v| {
                 let label = commonest(voters.row(v)).unwrap_or(voters.get(v).label);
@@ -46,22 +52,21 @@ impl Algorithm for Communities {
     }
 }
 
+#[inline]
 fn commonest(votes: Row<i64>) -> Option<i64> {
     // A copy of a hub's row would be memory that no footprint has.
     votes.sort();
-    let mut commonest = None;
+    let mut last = (votes.columns() > 0).then(|| votes.get(0))?;
+    let mut commonest = last;
     let mut most = 0;
-    let mut first = 0;
-    for column in 0..votes.columns() {
-        if votes.get(column) != votes.get(first) {
-            first = column;
-        }
-        if column - first + 1 > most {
-            most = column - first + 1;
-            commonest = Some(votes.get(column));
-        }
+    let mut run = 0;
+    // Where one label gives way to the next is too random for a branch.
+    for label in (0..votes.columns()).map(|column| votes.get(column)) {
+        run = select_unpredictable(std::mem::replace(&mut last, label) == label, run + 1, 1);
+        commonest = select_unpredictable(run > most, label, commonest);
+        most = most.max(run);
     }
-    commonest
+    Some(commonest)
 }
 
 /// A vertex's label, and how many of its neighbours' labels its row holds so far.
@@ -84,15 +89,18 @@ impl Protocol for Vote {
         Edges::EachBothWays
     }
 
+    #[inline]
     fn send(&self, voter: &mut Voter, _: Row<i64>) -> i64 {
         voter.label
     }
 
+    #[inline(always)]
     fn receive(&self, voter: &mut Voter, votes: Row<i64>, label: i64, copies: u32) {
         (voter.votes..voter.votes + copies).for_each(|column| votes.set(column, label));
         voter.votes += copies;
     }
 
+    #[inline]
     fn column(&self, voter: Voter, _: i64) -> Option<u32> {
         Some(voter.votes)
     }

@@ -44,12 +44,12 @@ impl Neighbours {
         Ok(Self(table))
     }
 
-    /// Sends some tags to each neighbour on a side.
+    /// Sends some messages to each neighbour on a side.
     #[inline]
-    fn spread(&self, v: Vertex, side: usize, tags: &[Tag], courier: &mut Courier<Tag>) {
+    pub fn spread<T: Pod>(&self, v: Vertex, side: usize, messages: &[T], courier: &mut Courier<T>) {
         let row = self.0.row(v);
         for number in 0..self.0.get(v).counts[side] {
-            courier.send_all(row.get(column_of(&row, side, number)), tags);
+            courier.send_all(row.get(column_of(&row, side, number)), messages);
         }
     }
 }

@@ -1,10 +1,10 @@
-//! Each vertex's numbers of distinct neighbours and of rows, in and out, and with a `weight` its sums.
+//! Each vertex's numbers of distinct neighbours and of rows, in and out, and with a `weight` its sums. With sources, only those have a row.
 
 use phantom_engine::{Direction, Graph, Members, Output, Result};
 use phantom_format::jobs::{Cell, Function, Measure, OverRows, Purpose};
 use serde::Deserialize;
 
-use crate::algorithm::Algorithm;
+use crate::algorithm::{Algorithm, Sources};
 use crate::values::{cells_of, column_of};
 
 const COLUMNS: [&str; 6] = ["in_degree", "out_degree", "in_rows", "out_rows", "in_sum", "out_sum"];
@@ -18,6 +18,8 @@ pub struct Degrees {
 }
 
 impl Algorithm for Degrees {
+    const SOURCES: Sources = Sources::Optional;
+
     fn columns(&self) -> &'static [&'static str] {
         if self.weight.is_some() { &COLUMNS } else { COLUMNS.split_at(4).0 }
     }
@@ -27,12 +29,15 @@ impl Algorithm for Degrees {
             let readings = [0, 1, 2, 3, 2, 3].map(|measure| graph.readings(measure));
             let column = |members: Members, at: usize| {
                 let function = FUNCTIONS[at / 4];
-                let cells = cells_of(members, function, &FUNCTIONS, |v, word| readings[at].of(v)[word]);
+                let record = readings[at].in_shard(members);
+                let cells =
+                    cells_of(&members.indices(), function, &FUNCTIONS, |index, word| record(index)[word]);
                 column_of(COLUMNS[at], function.gives(readings[at].numbers()), &cells)
             };
             let columns = self.columns().len();
             let row_bytes = size_of::<u64>() * columns + 2 * size_of::<Cell>();
-            return graph.output_columns(&graph.vertices(), columns, row_bytes, column).await;
+            let rows = graph.sources();
+            return graph.output_columns(&rows, columns, row_bytes, column).await;
         }
         let in_degree = graph.degrees(Direction::In).await?;
         let out_degree = graph.degrees(Direction::Out).await?;

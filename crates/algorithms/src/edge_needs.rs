@@ -3,8 +3,8 @@
 use std::collections::BTreeSet;
 
 use phantom_engine::{Copies, Cost, SLICED_ONE_IN, TimedRow, edge_mask_bytes};
-use phantom_format::jobs::{Job, Measure, OverRows, Tallies, Wanted};
-use phantom_layout::Census;
+use phantom_format::jobs::{EdgeQuery, Job, Measure, OverRows, Tallies, Wanted};
+use phantom_layout::{Census, CommonWeights};
 
 use crate::entry::Entry;
 
@@ -20,7 +20,8 @@ const HUB_MESSAGE_BYTES: usize = 20;
 
 /// What some jobs take on a node.
 pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census, copies: Copies) -> u64 {
-    let queries = BTreeSet::from_iter(jobs.iter().flat_map(|job| (entry.edge_query)(job)));
+    let of_isolated = jobs.iter().filter(|job| job.drops_isolated()).map(|job| EdgeQuery::presence_in(job));
+    let queries = BTreeSet::from_iter(jobs.iter().flat_map(|job| (entry.edge_query)(job)).chain(of_isolated));
     let Some(job) = jobs.first().filter(|_| !queries.is_empty()) else { return 0 };
     let rows_of = |edges| rows_of(job, edges, census, copies);
     // An edge within a node has one value, and a census does not say how many of those there are.
@@ -32,7 +33,10 @@ pub fn edge_bytes(entry: &Entry, jobs: &[&Job], census: &Census, copies: Copies)
         // An edge's word holds its only time, so its second takes two more words.
         Wanted::Times(_) => word * (edges + 2 * rows_of(edges).saturating_sub(edges)),
     });
+    // Several sums have their words in common as far as they agree, and are then merged into one more.
+    let sums = queries.iter().filter(|query| matches!(query.wanted, Wanted::Sum(_))).count();
     values.sum::<u64>()
+        + if sums > 1 { word * edges + CommonWeights::BITS_A_JOB * sums as u64 * edges / 8 } else { 0 }
         + if (entry.derives_layout)(job) { census.bytes } else { 0 }
         + BLOCK_BYTES * census.edge_ends
         + FOLDED_ROW_BYTES * rows_of(census.edges).min(FOLDED_AT_ONCE)
@@ -103,10 +107,15 @@ pub fn deriving_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
     if jobs.iter().any(|job| (entry.derives_layout)(job)) { bytes } else { 0 }
 }
 
-/// Whether two jobs' edges let them share a pass. A pass has one layout, and its lanes differ at most in which edges they have.
+/// Whether two jobs' edges let them share a pass. A pass has one layout, and its lanes differ at most in which rows they have.
 pub fn can_share_edges(entry: &Entry, job: &Job, other: &Job) -> bool {
     let is_masked = |job: &Job| {
         !(entry.derives_layout)(job) && (entry.edge_query)(job).is_none_or(|it| it.wanted == Wanted::Presence)
     };
-    (is_masked(job) && is_masked(other)) || (entry.edge_query)(job) == (entry.edge_query)(other)
+    match [job, other].map(entry.edge_query) {
+        [Some(one @ EdgeQuery { wanted: Wanted::Sum(_), .. }), Some(other)] if entry.lanes_have_own_sums => {
+            one.wanted == other.wanted
+        }
+        [one, of_other] => one == of_other || (is_masked(job) && is_masked(other)),
+    }
 }

@@ -3,10 +3,13 @@
 use std::sync::Arc;
 
 use phantom_engine::{Narrowing, Needs, Program};
-use phantom_format::jobs::{EdgeQuery, Job, Measure, SourceList, Wanted};
+use phantom_format::jobs::{EdgeQuery, Job, Measure, Numbers, SourceList, Wanted};
 use phantom_runtime::contain;
 
-use crate::algorithm::{Planned, SharedAlgorithm, Sources};
+use crate::algorithm::{Planned, SharedAlgorithm, Sources, Thinning};
+use crate::spread::Spread;
+
+type TypeCheck = fn(&Job, &[Option<Numbers>]) -> Result<(), String>;
 
 /// The methods of a [`SharedAlgorithm`], on jobs as users write them. All but `check` need jobs that have passed it.
 #[derive(Clone, Copy)]
@@ -14,13 +17,18 @@ pub struct Entry {
     /// What jobs call it.
     pub name: &'static str,
     pub lanes: usize,
+    pub sources_a_lane: usize,
     pub is_dense: bool,
     pub has_chosen_columns: bool,
+    pub thinning: Thinning,
+    pub lanes_have_own_sums: bool,
     pub check: fn(&Job) -> Result<(), String>,
     /// The output's, beside `id`.
     pub columns: fn(&Job) -> Vec<String>,
     pub measures: fn(&Job) -> Vec<Measure>,
+    pub check_types: TypeCheck,
     pub edge_query: fn(&Job) -> Option<EdgeQuery>,
+    pub spreads: fn(&Job) -> Vec<Spread>,
     pub derives_layout: fn(&Job) -> bool,
     /// Is also told whether the snapshot has edge columns.
     pub needs_stored_rows: fn(&Job, bool) -> bool,
@@ -39,8 +47,11 @@ impl Entry {
         Self {
             name,
             lanes: A::LANES,
+            sources_a_lane: A::SOURCES_A_LANE,
             is_dense: A::IS_DENSE,
             has_chosen_columns: A::HAS_CHOSEN_COLUMNS,
+            thinning: A::THINNING,
+            lanes_have_own_sums: A::LANES_HAVE_OWN_SUMS,
             check: |job| {
                 contain(|| check::<A>(job)).map_err(|panic| format!("the algorithm panicked: {panic}"))?
             },
@@ -52,7 +63,9 @@ impl Entry {
                 true => row_measures::<A>(job),
                 false => parameters::<A>(job).measures(),
             },
+            check_types: |job, types| parameters::<A>(job).check_types(types),
             edge_query: edge_query::<A>,
+            spreads: |job| if job.has_sources() { parameters::<A>(job).spreads() } else { Vec::new() },
             derives_layout: |job| {
                 job.edge_where.is_some()
                     && !job.reads_stored_rows
@@ -61,7 +74,8 @@ impl Entry {
             needs_stored_rows: |job, has_edge_columns| {
                 let algorithm = parameters::<A>(job);
                 algorithm.needs_stored_rows(has_edge_columns)
-                    || (job.edge_where.is_some() && !algorithm.row_measures().is_empty())
+                    || ((job.edge_where.is_some() || job.has_sources())
+                        && !algorithm.row_measures().is_empty())
             },
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
@@ -90,9 +104,10 @@ fn row_measures<A: SharedAlgorithm>(job: &Job) -> Vec<Measure> {
 }
 
 /// Whether two jobs have the same filters and sources.
-fn has_same_graph(a: &Job, b: &Job) -> bool {
+pub fn has_same_graph(a: &Job, b: &Job) -> bool {
     a.filter == b.filter
         && a.edge_where == b.edge_where
+        && a.drops_isolated() == b.drops_isolated()
         && a.sources == b.sources
         && a.sources_where == b.sources_where
         && a.share == b.share
@@ -108,7 +123,7 @@ fn planned<A: SharedAlgorithm>(jobs: &[&Job]) -> Vec<Planned<A>> {
     let plan = |&job: &&Job| Planned {
         job: parameters(job),
         // A job that has skipped all its sources runs on the empty graph.
-        is_filtered: job.filter.is_some() || job.skips_missing_sources(),
+        is_filtered: job.filter.is_some() || job.drops_isolated() || job.skips_missing_sources(),
         has_edge_filter: job.edge_where.is_some(),
         has_stops: job.stop_where.is_some(),
         // However small a share of the picked sources is, it may still fill the lanes.
@@ -135,7 +150,8 @@ fn planned_sources(job: &Job) -> usize {
 }
 
 fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
-    let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(plainly)?;
+    let explain = |error| with_shared_fields::<A>(job, plainly(error));
+    let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(explain)?;
     let name = &job.algorithm;
     if !job.share.is_whole() && algorithm.summed_sources(planned_sources(job)).is_none() {
         return Err(format!("a job of {name} cannot be split"));
@@ -158,6 +174,22 @@ fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
         _ => algorithm.check(job.has_sources())?,
     }
     Ok(())
+}
+
+/// In the error of an unknown field, serde lists only those that the algorithm itself reads. Nested ones have no others beside them.
+fn with_shared_fields<A: SharedAlgorithm>(job: &Job, error: String) -> String {
+    let unknown = error.split_once(": unknown field `");
+    let Some((field, _)) = unknown.filter(|(path, rest)| rest.starts_with(&format!("{path}`"))) else {
+        return error;
+    };
+    if let Some(advice) = crate::advice::instead_of(&job.algorithm, field) {
+        return format!("unknown field `{field}`: {advice}");
+    }
+    let of_sources =
+        (A::SOURCES != Sources::Never).then_some("`sources`, `sources_where`, `missing_sources`, ");
+    let of_stops = A::HAS_STOPS.then_some("`stop_where`, ");
+    let own = String::from_iter(of_sources.into_iter().chain(of_stops));
+    format!("{error}; the job may also have {own}`where`, `edge_where`, `isolated` and `uses`")
 }
 
 /// Serde names Rust's types, which mean nothing to a job's user.

@@ -13,7 +13,7 @@ use phantom_engine::{Graph, Narrowing, Needs, Peel, Peeling, Result, Shells, Sub
 use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
-use crate::algorithm::{Planned, SharedAlgorithm};
+use crate::algorithm::{Planned, SharedAlgorithm, Thinning};
 
 /// A band spans at most one core for every so many before it. Higher cores are smaller, so more fit in a band.
 const CORES_BEFORE_A_BAND: u32 = 16;
@@ -29,6 +29,7 @@ pub struct Cores {
 
 impl SharedAlgorithm for Cores {
     const LANES: usize = Peeling::MOST_LANES;
+    const THINNING: Thinning = Thinning::Lists;
 
     fn columns(&self) -> &'static [&'static str] {
         if self.k.is_none() { &["core"] } else { &[] }

@@ -21,6 +21,16 @@ pub fn bit_of(v: Vertex) -> usize {
 #[repr(transparent)]
 pub struct Landmarks(pub u128);
 
+impl Landmarks {
+    /// The bits that are set.
+    pub fn bits(self) -> impl Iterator<Item = usize> {
+        let others = |&left: &u128| Some(left & left.wrapping_sub(1));
+        std::iter::successors(Some(self.0), others)
+            .take_while(|&left| left != 0)
+            .map(|left| left.trailing_zeros() as usize)
+    }
+}
+
 impl Merge for Landmarks {
     const NOTHING: Self = Self(0);
 

@@ -31,8 +31,10 @@ fn input_bytes(entry: &Entry, jobs: &[&Job], census: &Census) -> u64 {
     let filters = jobs.iter().flat_map(|job| job.filters()).count() as u64;
     // Two sets, in the verdicts, in the input and in the engine.
     let stops = jobs.iter().filter(|job| job.stop_where.is_some()).count() as u64;
+    // Those that may be dropped, those with a row, those without, and what is left of the graph.
+    let dropping = jobs.iter().filter(|job| job.drops_isolated()).count() as u64;
     let words: usize = jobs.iter().flat_map(|job| (entry.measures)(job)).map(|it| it.most_words()).sum();
-    let bits = 3 * source_sets + filters + 6 * stops + u64::from(u64::BITS) * words as u64;
+    let bits = 3 * source_sets + filters + 6 * stops + 4 * dropping + u64::from(u64::BITS) * words as u64;
     jobs.iter().map(|job| wording(job)).sum::<u64>() + bits * census.vertices / 8
 }
 
@@ -86,6 +88,11 @@ impl Registry {
         self.checked_all(&[job]).map_or(1, |entry| entry.lanes)
     }
 
+    /// How many times its width a pass of jobs like this one [runs at once](crate::SharedAlgorithm::SOURCES_A_LANE).
+    pub fn sources_a_lane(self, job: &Job) -> usize {
+        self.checked_all(&[job]).map_or(1, |entry| entry.sources_a_lane)
+    }
+
     /// Whether a job's algorithm is [dense](crate::SharedAlgorithm::IS_DENSE).
     pub fn is_dense(self, job: &Job) -> bool {
         self.checked_all(&[job]).is_ok_and(|entry| entry.is_dense)
@@ -94,8 +101,12 @@ impl Registry {
     /// The parts of a pass's memory on a node, if at most `width` of its lanes run at once.
     pub fn footprint(self, pass: &[&Job], census: &Census, copies: Copies, width: usize) -> Footprint {
         let Ok(entry) = self.checked_all(pass) else { return Footprint::default() };
-        let needs = (entry.needs)(pass, width.clamp(1, entry.lanes));
-        let footprint = Footprint::of(needs, pass.len(), census, copies);
+        let footprint = match self.rows(pass[0]) {
+            Some(rows) => rows.footprint(census),
+            None => {
+                Footprint::of((entry.needs)(pass, width.clamp(1, entry.lanes)), pass.len(), census, copies)
+            }
+        };
         with_inputs(footprint, entry, pass, census, copies)
     }
 

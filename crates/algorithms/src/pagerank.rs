@@ -20,16 +20,19 @@
 use std::cmp::Reverse;
 
 use phantom_engine::{
-    Arrival, Cost, Direction, Error, Field, Graph, Narrowing, Needs, Result, Sum, Vertex, Walk, ones,
+    Arrival, Cost, Direction, Error, Field, Graph, Narrowing, Needs, Result, Sum, Term, Walk, ones,
 };
 use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
-use crate::algorithm::{Planned, SharedAlgorithm, Sources};
+use crate::algorithm::{Planned, SharedAlgorithm, Sources, Thinning};
 use crate::undirected_rank::{self, Ranks};
 
 /// Narrowing a walk costs about as much as this many of its steps save afterwards.
 const WORTH_NARROWING: u64 = 4;
+
+/// The most that a walk makes.
+const PROGRESS_REPORTS: u64 = 32;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, default)]
@@ -65,6 +68,8 @@ impl SharedAlgorithm for PageRank {
     const SOURCES: Sources = Sources::Optional;
     const LANES: usize = Walk::MOST_LANES;
     const IS_DENSE: bool = true;
+    const LANES_HAVE_OWN_SUMS: bool = true;
+    const THINNING: Thinning = Thinning::Lists;
 
     fn columns(&self) -> &'static [&'static str] {
         &["rank"]
@@ -87,27 +92,28 @@ impl SharedAlgorithm for PageRank {
 
         let steps = jobs.iter().map(Self::steps).max().unwrap_or(0);
         let width = width(leaders.len(), steps, graph.width());
+        let mut sizes = vec![1; jobs.len()];
         if leaders.len() > width {
             // Lanes of like size go together, since a walk reads each edge that any of its lanes has.
             let subgraphs = Vec::from_iter((0..jobs.len()).map(|job| graph.vertices_of(job)));
-            let sizes = graph.count_each(&subgraphs).await?;
+            sizes = graph.count_each(&subgraphs).await?;
             leaders.sort_by_key(|&leader| Reverse(sizes[leader]));
         }
-        for leaders in leaders.chunks(width) {
-            let members = members.iter().filter(|(_, leader)| leaders.contains(leader));
-            let members: Vec<Member> =
-                members.map(|&(job, leader)| Member::new(graph, jobs, job, leader)).collect();
-            if members.iter().any(|member| graph.is_open(member.job)) {
-                let steps = members.iter().map(|member| jobs[member.job].steps()).max().unwrap_or(0);
-                let wanted = leaders_of(members.iter().filter(|member| graph.narrowing().keeps(member.job)));
-                let walk = match jobs[0].direction {
-                    Direction::In => Walk::reversed(graph, leaders.to_vec(), wanted, steps).await?,
-                    _ => Walk::of_some(graph, leaders.to_vec(), wanted, steps).await?,
-                };
-                iterate(graph, jobs, &members, walk).await?;
+        loop {
+            leaders.retain(|&leader| members.iter().any(|&(job, its)| its == leader && graph.is_open(job)));
+            let next = &leaders[..leaders.len().min(Walk::MOST_LANES)];
+            let members = members.iter().filter(|(_, leader)| next.contains(leader));
+            let Some(steps) = members.clone().map(|&(job, _)| jobs[job].steps()).max() else { return Ok(()) };
+            let kept = members.clone().filter(|&&(job, _)| graph.narrowing().keeps(job));
+            let wanted = kept.fold(0, |wanted, (_, leader)| wanted | 1 << leader);
+            let mut walk = Walk::new(graph, next, wanted, width, steps, jobs[0].direction).await?;
+            if walk.places().len() == leaders.len() {
+                walk.be_last();
             }
+            let members = members.filter(|(_, leader)| walk.places().contains(leader));
+            let members = Vec::from_iter(members.map(|&(job, leader)| Member::new(graph, jobs, job, leader)));
+            iterate(graph, jobs, &sizes, &members, walk).await?;
         }
-        Ok(())
     }
 
     fn needs(jobs: &[Planned<Self>], width: usize) -> Needs {
@@ -288,11 +294,22 @@ impl Member {
     }
 }
 
-/// Iterates until every member is answered or withdrawn, in ever fewer lanes.
-async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut walk: Walk) -> Result<()> {
+/// Iterates until every member is answered or withdrawn, in ever fewer lanes. A step of each job counts for its `sizes`.
+async fn iterate(
+    graph: &mut Graph,
+    jobs: &[PageRank],
+    sizes: &[u64],
+    members: &[Member],
+    mut walk: Walk,
+) -> Result<()> {
     let open = |graph: &Graph| Vec::from_iter(members.iter().filter(|member| graph.is_open(member.job)));
+    for member in members {
+        if let Some(reason) = walk.failure_of(member.leader) {
+            graph.fail(member.job, reason.to_owned()).await;
+        }
+    }
     let mut rank = equation(&walk, jobs);
-    walk.start(graph, rank, add_to_series(&walk, &open(graph), 0));
+    walk.start(graph, rank, &terms(&walk, &open(graph), 0));
     let mut iteration = graph.start_loop(0)?;
     loop {
         for member in open(graph).into_iter().filter(|member| jobs[member.job].iterations() == *iteration) {
@@ -316,8 +333,15 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
             Some(Walk::reading(member.lane(&walk)?, steps))
         }));
         let step = *iteration + 1;
-        walk.step(graph, &readings, rank, add_to_series(&walk, &running, step)).await?;
+        let goes_on = |job: &PageRank| job.tolerance.is_none() && job.iterations() > step;
+        if running.iter().all(|member| goes_on(&jobs[member.job])) {
+            walk.will_step_again();
+        }
+        walk.step(graph, &readings, rank, &terms(&walk, &running, step)).await?;
         *iteration += 1;
+        if step.is_multiple_of(last.div_ceil(PROGRESS_REPORTS)) {
+            report_progress(graph, jobs, sizes, &running, step);
+        }
         for (member, change) in changes(graph, jobs, &walk, running).await? {
             let job = &jobs[member.job];
             if Some(change) < job.tolerance {
@@ -330,21 +354,25 @@ async fn iterate(graph: &mut Graph, jobs: &[PageRank], members: &[Member], mut w
     }
 }
 
-/// Adds a vertex's ranks in an iteration to the series of the jobs that have less damping than their lane.
-fn add_to_series<'a>(
-    walk: &Walk,
-    members: &[&'a Member],
-    iteration: u64,
-) -> impl Fn(Vertex, &[f64]) + use<'a> {
-    let term = |member: &&'a Member| {
-        Some((member.series.as_ref()?, member.lane(walk)?, member.gap * member.weight(iteration)))
-    };
-    let terms: Vec<_> = members.iter().filter_map(term).collect();
-    move |v, ranks| {
-        for &(series, lane, weight) in &terms {
-            series.update(v, |sum| sum + weight * ranks[lane]);
-        }
+/// Tells the share of all jobs' steps that have been taken, unless a tolerance leaves their number open.
+fn report_progress(graph: &Graph, jobs: &[PageRank], sizes: &[u64], running: &[&Member], iteration: u64) {
+    let work = |job: usize, steps: u64| sizes[job] as f64 * steps as f64;
+    let of = |job: usize| work(job, jobs[job].iterations());
+    let all: f64 = (0..jobs.len()).map(of).sum();
+    let left = ones(graph.open_jobs()).map(of).sum::<f64>()
+        - running.iter().filter(|it| graph.is_open(it.job)).map(|it| work(it.job, iteration)).sum::<f64>();
+    if all > 0.0 && jobs.iter().all(|job| job.tolerance.is_none()) {
+        graph.report_progress(1.0 - left / all);
     }
+}
+
+/// What an iteration adds to the series of the jobs that have less damping than their lane.
+fn terms<'a>(walk: &Walk, members: &[&'a Member], iteration: u64) -> Vec<Term<'a>> {
+    let term = |member: &&'a Member| {
+        let weight = member.gap * member.weight(iteration);
+        Some(Term { sum: member.series.as_ref()?, lane: member.lane(walk)?, weight })
+    };
+    members.iter().filter_map(term).collect()
 }
 
 fn unconverged(iterations: u64, change: f64) -> String {

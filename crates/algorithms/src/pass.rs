@@ -10,14 +10,14 @@ use phantom_engine::{
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::{Id, Job};
 
-use crate::entry::first_alike;
+use crate::entry::{first_alike, has_same_graph};
 use crate::registry::Registry;
 
 /// A job, with what this node has looked up for it.
 pub struct Input {
     /// The job, which has passed [`Registry::check`].
     pub job: Job,
-    /// The vertices that pass its filter, for each of the node's shards.
+    /// The vertices that pass its filter and that it does not drop, for each of the node's shards.
     pub selection: Option<Arc<Vec<Bitmap>>>,
     /// For each of its sources that lives on this node, its shard's position and its index there.
     pub sources: Vec<Found>,
@@ -51,7 +51,7 @@ impl Registry {
         pass.budget.width = pass.budget.width.min(entry.lanes);
         let Budget { width, narrowing, ref census, .. } = pass.budget;
         let narrowed = self.narrowed_footprint(&jobs, census, pass.copies, width, narrowing);
-        let reserved = narrowed.unwrap_or_else(|| self.footprint(&jobs, census, pass.copies, width)).total();
+        let footprint = narrowed.unwrap_or_else(|| self.footprint(&jobs, census, pass.copies, width));
         if narrowed.is_none() {
             pass.budget.narrowing = Narrowing::NONE;
         }
@@ -89,7 +89,7 @@ impl Registry {
                 failure,
             });
         }
-        runner.run(&(entry.program)(&jobs), graphs, reserved).await
+        runner.run(&(entry.program)(&jobs), graphs, footprint).await
     }
 
     /// For each job whose expression has failed on any node, the reason as far as this node knows it.
@@ -133,7 +133,12 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
 fn select(runner: &mut Runner, inputs: &[Input]) -> Vec<Selection> {
     let mut selections: Vec<Selection> = Vec::new();
     for (position, input) in inputs.iter().enumerate() {
-        let earlier = inputs[..position].iter().position(|other| other.job.filter == input.job.filter);
+        let has_same_vertices =
+            |Input { job, .. }: &Input| match job.drops_isolated() || input.job.drops_isolated() {
+                true => has_same_graph(job, &input.job),
+                false => job.filter == input.job.filter,
+            };
+        let earlier = inputs[..position].iter().position(has_same_vertices);
         selections.push(match earlier {
             Some(earlier) => selections[earlier].clone(),
             None => runner.select(input.selection.as_deref().map(Vec::as_slice)),
@@ -174,17 +179,27 @@ async fn locate(
     let check = |input: &Input| {
         let Some(ids) = &input.job.sources else { return Ok((None, Vec::new())) };
         let of_job: Vec<_> = found.by_ref().take(input.sources.len()).collect();
-        let mut sources = BTreeSet::new();
+        let mut sources = Vec::new();
+        let mut seen = BTreeSet::new();
         let mut skipped = BTreeSet::new();
         for (id, found) in ids.iter().zip(of_job) {
             match found {
-                Some((address, true)) => sources.insert(address),
-                _ if input.job.skips_missing_sources() => skipped.insert(id),
-                Some((_, false)) => return Err(format!("source {id} is filtered out by the job's `where`")),
+                Some((address, true)) => sources.extend(seen.insert(address).then_some(address)),
+                _ if input.job.skips_missing_sources() => _ = skipped.insert(id),
+                Some((_, false)) => return Err(filtered_out(&input.job, id)),
                 None => return Err(format!("source {id} is not a vertex of the snapshot")),
-            };
+            }
         }
-        Ok((Some(sources.into_iter().collect()), skipped.into_iter().cloned().collect()))
+        Ok((Some(sources.into()), skipped.into_iter().cloned().collect()))
     };
     Ok(inputs.iter().map(check).collect())
+}
+
+fn filtered_out(job: &Job, source: &Id) -> String {
+    let cause = match (job.filter.is_some(), job.drops_isolated()) {
+        (_, false) => "the job's `where`",
+        (false, true) => "`isolated`, since it has no passing row",
+        (true, true) => "the job's `where`, or by `isolated` since it has no passing row",
+    };
+    format!("source {source} is filtered out by {cause}")
 }

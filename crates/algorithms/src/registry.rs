@@ -1,9 +1,12 @@
 //! The algorithms that a binary knows, by the names that jobs use.
 
-use phantom_format::jobs::{EdgeQuery, Job, Measure};
+use phantom_format::jobs::{EdgeQuery, Job, Measure, Numbers, Wanted};
+use serde::Deserialize;
 
-use crate::algorithm::{Algorithm, Alone, SharedAlgorithm};
+use crate::algorithm::{Algorithm, Alone, SharedAlgorithm, Thinning};
 use crate::entry::Entry;
+use crate::rows::Rows;
+use crate::spread::Spread;
 
 const STANDARD: &[Entry] = &[
     Entry::of::<crate::bfs::Bfs>("bfs"),
@@ -21,6 +24,7 @@ const STANDARD: &[Entry] = &[
     Entry::of::<Alone<crate::temporal_reach::TemporalReach>>("temporal_reach"),
     Entry::of::<crate::aggregate::Aggregate>("aggregate"),
     Entry::of::<crate::summary::Summary>("summary"),
+    Entry::of::<Rows>(Rows::NAME),
 ];
 
 /// A set of named algorithms. A process builds one when it starts, and keeps it until it ends.
@@ -57,7 +61,7 @@ impl Registry {
         (self.find(job)?.check)(job)
     }
 
-    /// The names of a job's output columns beside `id`, or what is wrong with the job.
+    /// The names of a job's output columns beside any `id`, or what is wrong with the job.
     pub fn columns(self, job: &Job) -> Result<Vec<String>, String> {
         Ok((self.checked(job)?.columns)(job))
     }
@@ -67,9 +71,24 @@ impl Registry {
         self.0.iter().any(|entry| entry.name == algorithm && entry.has_chosen_columns)
     }
 
+    /// Whether an algorithm's results are keyed by vertex. Only those can be searched, joined and used.
+    pub fn is_by_vertex(self, algorithm: &str) -> bool {
+        algorithm != Rows::NAME
+    }
+
+    /// The parameters of a job whose result is not, if they can be read.
+    pub fn rows(self, job: &Job) -> Option<Rows> {
+        (!self.is_by_vertex(&job.algorithm)).then(|| Rows::deserialize(&job.params).ok())?
+    }
+
     /// What a job reads from the vertices' columns, beside its filters. A job that is wrong reads nothing.
     pub fn measures(self, job: &Job) -> Vec<Measure> {
         self.checked(job).map(|entry| (entry.measures)(job)).unwrap_or_default()
+    }
+
+    /// Refuses a job for the types of its [measures](Self::measures), as far as those are known.
+    pub fn check_types(self, job: &Job, types: &[Option<Numbers>]) -> Result<(), String> {
+        self.checked(job).map_or(Ok(()), |entry| (entry.check_types)(job, types))
     }
 
     /// What a job wants to know of each edge from its stored rows, if anything.
@@ -77,9 +96,32 @@ impl Registry {
         (self.checked(job).ok()?.edge_query)(job)
     }
 
+    /// All that a job can get to from its sources. There are none if it may depend on its whole graph.
+    pub fn spreads(self, job: &Job) -> Vec<Spread> {
+        self.checked(job).map(|entry| (entry.spreads)(job)).unwrap_or_default()
+    }
+
+    /// Whether a job's output is sure to depend only on its vertices and its passing rows. Another crate's algorithm may also look at
+    /// the degrees in the snapshot, or at edges that have no value.
+    pub fn keeps_to_its_graph(self, job: &Job) -> bool {
+        STANDARD.iter().any(|entry| entry.name == job.algorithm)
+    }
+
     /// Whether a job runs on a layout of only those edges that pass its `edge_where`, because its algorithm does not apply that.
     pub fn derives_layout(self, job: &Job) -> bool {
         self.checked(job).is_ok_and(|entry| (entry.derives_layout)(job))
+    }
+
+    /// Whether each lane of a job's pass reads only its own job's values of the edges.
+    pub fn lanes_have_own_values(self, job: &Job) -> bool {
+        self.edge_query(job).is_none_or(|query| query.wanted == Wanted::Presence)
+            || self.checked(job).is_ok_and(|entry| entry.lanes_have_own_sums)
+    }
+
+    /// What a job that wants values of the edges can do without.
+    pub fn thinning(self, job: &Job) -> Thinning {
+        let wants_values = |entry: &&Entry| job.edge_where.is_some() && !(entry.derives_layout)(job);
+        self.checked(job).ok().filter(wants_values).map_or(Thinning::Never, |entry| entry.thinning)
     }
 
     /// Whether a job must be [answered from the stored rows](Algorithm::needs_stored_rows) of its snapshot.
@@ -87,9 +129,13 @@ impl Registry {
         self.checked(job).is_ok_and(|entry| (entry.needs_stored_rows)(job, snapshot_has_edge_columns))
     }
 
-    /// Whether a job has any expression over columns.
+    /// Whether a job has any expression over columns, or must know which vertices have rows.
     pub fn reads_columns(self, job: &Job) -> bool {
-        job.filters().next().is_some() || self.edge_query(job).is_some() || !self.measures(job).is_empty()
+        job.filters().next().is_some()
+            || job.drops_isolated()
+            || self.edge_query(job).is_some()
+            || !self.measures(job).is_empty()
+            || !self.is_by_vertex(&job.algorithm)
     }
 
     /// About how many times a job visits every edge of its graph, if it runs alone. It is 0 for a job that is wrong.

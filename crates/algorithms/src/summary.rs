@@ -1,9 +1,10 @@
 //! SQL's aggregate functions over the vertices that have the same value in one column, shown at each of them.
 //!
-//! The smallest id of a group is its *leader*. Members send it their numbers, which merge on the way, and read its totals.
+//! Each shard adds up its own members of a group first, at the smallest id among them, which is their *head*. The smallest head is the group's
+//! *leader*. Only heads send it their totals and read its own, so a group costs one message for each shard that it is in.
 
-use phantom_engine::{Cost, Graph, Needs, Result, Vertex};
-use phantom_format::jobs::{Measure, Measured, Purpose, Totals, Wanted};
+use phantom_engine::{Cost, Field, Graph, Members, Needs, Result, VertexSet, least_of_groups};
+use phantom_format::jobs::{Measure, Measured, Numbers, Purpose, Totals, Wanted};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -26,6 +27,10 @@ impl SharedAlgorithm for Summary {
         &[]
     }
 
+    fn check_types(&self, types: &[Option<Numbers>]) -> Result<(), String> {
+        self.values.check_types(types)
+    }
+
     fn chosen_columns(&self) -> Vec<String> {
         self.values.names()
     }
@@ -43,9 +48,16 @@ impl SharedAlgorithm for Summary {
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
         let [Self { values, one_row, .. }] = jobs else { unreachable!("it has one lane") };
         let keys = graph.readings(values.count_measures());
-        let members = graph.filter(&graph.vertices(), |v| keys.of(v) != Measured::NO_KEY);
-        let leader = graph.group(&members, |v| [keys.of(v)[0], keys.of(v)[1]]).await?;
-        let rows = graph.filter(&members, |v| !one_row || leader.get(v) == v.address());
+        let [members, heads] = [(); 2].map(|()| graph.set());
+        let head = graph.field();
+        graph.shard_map(&graph.vertices(), |shard| {
+            find_heads(shard, keys.in_shard(shard), &members, &heads, &head)
+        });
+        let leader = graph.group(&heads, |v| keys.of(v).try_into().expect("a key has two words")).await?;
+        let others = graph.filter(&heads, |v| leader.get(v) != v.address());
+        if *one_row {
+            graph.vertex_map(&others, |v| heads.remove(v));
+        }
         let mut kept = Vec::new();
         for measure in 0..values.count_measures() {
             if !graph.is_open(0) {
@@ -53,16 +65,24 @@ impl SharedAlgorithm for Summary {
             }
             let readings = graph.readings(measure);
             let fold = values.fold(measure, &readings);
-            let mut totals = graph.field();
-            let own = |v: Vertex| Totals::of(fold, readings.of(v));
-            graph.send_to(&members, |v| (leader.get(v), own(v)), &totals).await?;
+            let totals = graph.field::<Totals>();
+            graph.shard_map(&members, |shard| {
+                let record = readings.in_shard(shard);
+                for index in shard.indices() {
+                    let own = Totals::of(fold, record(index));
+                    totals.update(shard.at(head.get(shard.at(index))), |so_far| so_far.plus(own));
+                }
+            });
+            graph.send_to(&others, |v| (leader.get(v), totals.get(v)), &totals).await?;
             if !one_row {
-                let of_leaders = std::mem::replace(&mut totals, graph.field());
-                graph.read(&members, |v| leader.get(v), &of_leaders, &totals).await?;
+                let of_leaders = graph.field();
+                graph.read(&others, |v| leader.get(v), &totals, &of_leaders).await?;
+                graph.vertex_map(&others, |v| totals.set(v, of_leaders.get(v)));
             }
-            kept.push(values.finish(graph, measure, &rows, &totals).await?);
+            kept.push(values.finish(graph, measure, &heads, &totals).await?);
         }
-        let output = values.output(graph, &rows, &kept).await?;
+        let output =
+            values.output(graph, if *one_row { &heads } else { &members }, &kept, Some(&head)).await?;
         graph.answer(0, output).await;
         Ok(())
     }
@@ -71,10 +91,35 @@ impl SharedAlgorithm for Summary {
         let Self { values, one_row, .. } = &jobs[0].job;
         let grouping = Needs::of_grouping::<Totals>();
         let totals = Cost::bytes(size_of::<Totals>()) * if *one_row { 1 } else { 2 };
-        values.needs(Needs { state: grouping.state + totals + Cost::bits(2), ..grouping })
+        values.needs(Needs {
+            state: grouping.state + totals + Cost::bytes(size_of::<u32>()) + Cost::bits(3),
+            ..grouping
+        })
     }
 
     fn sweeps(&self, _: usize) -> f64 {
         2.0 + 2.0 * self.values.count_measures() as f64
+    }
+}
+
+/// Adds those of a shard's vertices that have a key to the `members`, and gives each the index of its head.
+fn find_heads<'a>(
+    shard: Members,
+    key: impl Fn(u32) -> &'a [u64],
+    members: &VertexSet,
+    heads: &VertexSet,
+    head: &Field<u32>,
+) {
+    let key = |index| <[u64; 2]>::try_from(key(index)).expect("a key has two words");
+    let mut indices = shard.indices();
+    indices.retain(|&index| key(index) != Measured::NO_KEY);
+    let least = least_of_groups(indices.len(), |at| (key(indices[at]), shard.key_at(indices[at])));
+    for (at, (&index, least)) in indices.iter().zip(least).enumerate() {
+        let v = shard.at(index);
+        members.insert(v);
+        head.set(v, indices[least as usize]);
+        if least as usize == at {
+            heads.insert(v);
+        }
     }
 }

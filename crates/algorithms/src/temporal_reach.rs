@@ -12,7 +12,8 @@ use phantom_engine::{
 use phantom_format::jobs::Wanted;
 use serde::Deserialize;
 
-use crate::algorithm::{Algorithm, Sources};
+use crate::algorithm::{Algorithm, Sources, Thinning};
+use crate::spread::Spread;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +31,7 @@ pub struct TemporalReach {
 impl Algorithm for TemporalReach {
     const SOURCES: Sources = Sources::Required;
     const HAS_STOPS: bool = true;
+    const THINNING: Thinning = Thinning::Lists;
 
     fn columns(&self) -> &'static [&'static str] {
         if self.paths { &["time", "parent"] } else { &["time"] }
@@ -37,6 +39,15 @@ impl Algorithm for TemporalReach {
 
     fn edge_values(&self, _: bool) -> Option<Wanted> {
         Some(Wanted::Times(self.time.clone()))
+    }
+
+    /// A vertex that is reached in the last round may still be another's parent.
+    fn spreads(&self) -> Vec<Spread> {
+        vec![Spread {
+            closes: self.paths,
+            is_in_time_order: true,
+            ..Spread::new(self.direction, self.max_depth)
+        }]
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
@@ -98,7 +109,8 @@ impl Algorithm for TemporalReach {
         }
         if self.paths && self.ties {
             return Err(
-                "`paths` cannot be used with `ties`, since parents could then form a ring; leave one out"
+                "`paths` cannot be used with `ties`, since parents could then form a ring; leave one out, \
+                 or use a `time` that is fine enough to need no ties"
                     .into(),
             );
         }

@@ -24,6 +24,7 @@ impl Algorithm for Triangles {
         let counts = graph.field();
         let mut wedges = graph.wedges(&neighbours);
         for share in 0..SHARES {
+            graph.report_progress(share as f64 / SHARES as f64);
             graph.count_triangles(&mut wedges, share, SHARES, &counts).await?;
         }
         drop(wedges);

@@ -6,15 +6,13 @@
 
 use std::collections::BTreeMap;
 
-use phantom_engine::{
-    Cost, Error, Field, Graph, Members, Needs, Or, Output, Readings, Result, Vertex, Vertices,
-};
+use phantom_engine::{Cost, Error, Field, Graph, Members, Needs, Or, Output, Readings, Result, Vertices};
 use phantom_filter::{Calculation, Call, Quantity};
 use phantom_format::graph::PartColumn;
 use phantom_format::jobs::{Cell, Fold, Function, Measure, Numbers, Purpose, Totals};
 use serde::Deserialize;
 
-const MOST_VALUES: usize = 32;
+pub const MOST_VALUES: usize = 32;
 const LONGEST_NAME: usize = 200;
 /// Each costs a superstep or a share of a sweep, and memory for every vertex.
 const MOST_MEASURES: usize = 128;
@@ -35,8 +33,8 @@ struct Value {
 }
 
 /// An expression, and the distinct functions of it that one measure serves.
-struct Argument {
-    text: String,
+pub struct Argument {
+    pub text: String,
     functions: Vec<Function>,
 }
 
@@ -50,11 +48,47 @@ fn family(function: Function) -> Purpose {
 
 impl Argument {
     /// That of the function which wants the most.
-    fn purpose(&self) -> Purpose {
+    pub fn purpose(&self) -> Purpose {
         let is_wanted = |&purpose: &Purpose| self.functions.iter().any(|it| it.purpose() == purpose);
         let purposes = [Purpose::Extreme, Purpose::Spread, Purpose::Sum, Purpose::Number];
         purposes.into_iter().find(is_wanted).unwrap_or(Purpose::Presence)
     }
+
+    /// The position among `all` of the one that serves a call. It is added if need be.
+    pub fn place(all: &mut Vec<Self>, &Call { function, ref argument, .. }: &Call) -> usize {
+        let serves = |it: &Self| it.text == *argument && family(it.functions[0]) == family(function);
+        let place = all.iter().position(serves).unwrap_or_else(|| {
+            all.push(Self { text: argument.clone(), functions: Vec::new() });
+            all.len() - 1
+        });
+        let functions = &mut all[place].functions;
+        if !functions.contains(&function) {
+            functions.push(function);
+        }
+        place
+    }
+
+    /// Refuses a job that has too many.
+    pub fn check_count(all: &[Self]) -> Result<(), String> {
+        if all.len() > MOST_MEASURES {
+            return Err(format!(
+                "it aggregates over {MOST_MEASURES} different expressions; split it among several jobs"
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Refuses a name that no column may have, or that is one of those which are `taken`.
+pub fn check_name(name: &str, taken: &[&str]) -> Result<(), String> {
+    let is_plain = (1..=LONGEST_NAME).contains(&name.len()) && !name.contains(char::is_control);
+    if !is_plain || taken.iter().any(|taken| name.eq_ignore_ascii_case(taken)) {
+        return Err(format!(
+            "{name:.200?} cannot name a column; use 1 to {LONGEST_NAME} printable bytes other than {}",
+            taken.join(" and ")
+        ));
+    }
+    Ok(())
 }
 
 impl TryFrom<BTreeMap<String, String>> for Values {
@@ -66,21 +100,12 @@ impl TryFrom<BTreeMap<String, String>> for Values {
         }
         let mut all = Self { values: Vec::new(), arguments: Vec::new() };
         for (name, text) in texts {
-            let is_plain = (1..=LONGEST_NAME).contains(&name.len()) && !name.contains(char::is_control);
-            if !is_plain || name.eq_ignore_ascii_case("id") {
-                return Err(format!(
-                    "{name:.200?} cannot name a column; use 1 to {LONGEST_NAME} printable bytes other than id"
-                ));
-            }
+            check_name(&name, &["id"])?;
             let calculation = Calculation::parse(&text).map_err(|error| error.in_value(&name))?;
             let calls = calculation.calls().map(|call| (all.place(call), call.function)).collect();
             all.values.push(Value { name, calculation, calls });
         }
-        if all.arguments.len() > MOST_MEASURES {
-            return Err(format!(
-                "it aggregates over {MOST_MEASURES} different expressions; split it among several jobs"
-            ));
-        }
+        Argument::check_count(&all.arguments)?;
         if all.arguments.is_empty() {
             all.arguments.push(Argument { text: "0".into(), functions: Vec::new() });
         }
@@ -93,20 +118,8 @@ impl TryFrom<BTreeMap<String, String>> for Values {
 
 impl Values {
     /// The position of the argument that serves a call, which is added if need be. `count(*)` goes with the first.
-    fn place(&mut self, &Call { function, ref argument }: &Call) -> usize {
-        if function == Function::CountRows {
-            return 0;
-        }
-        let serves = |it: &Argument| it.text == *argument && family(it.functions[0]) == family(function);
-        let place = self.arguments.iter().position(serves).unwrap_or_else(|| {
-            self.arguments.push(Argument { text: argument.clone(), functions: Vec::new() });
-            self.arguments.len() - 1
-        });
-        let functions = &mut self.arguments[place].functions;
-        if !functions.contains(&function) {
-            functions.push(function);
-        }
-        place
+    fn place(&mut self, call: &Call) -> usize {
+        if call.function == Function::CountRows { 0 } else { Argument::place(&mut self.arguments, call) }
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -122,6 +135,17 @@ impl Values {
         let measure =
             |it: &Argument| Measure { text: it.text.clone(), is_of_edges, purpose: it.purpose(), rows: None };
         self.arguments.iter().map(measure).collect()
+    }
+
+    /// Refuses a value whose aggregates do not go together, as far as the `types` of the measures are known.
+    pub fn check_types(&self, types: &[Option<Numbers>]) -> Result<(), String> {
+        self.values.iter().try_for_each(|Value { name, calculation, calls }| {
+            let of_call = |&(measure, function): &(usize, Function)| {
+                Some((function.gives(types[measure]?), Vec::new()))
+            };
+            let Some(no_rows) = calls.iter().map(of_call).collect() else { return Ok(()) };
+            calculation.evaluate(no_rows).map(drop).map_err(|error| error.in_value(name))
+        })
     }
 
     /// The functions of a measure, in the order of their words.
@@ -179,37 +203,48 @@ impl Values {
         }
     }
 
-    /// Makes an output of some rows, from what [`finish`](Self::finish) has kept of each measure.
+    /// Makes an output of some rows, from what [`finish`](Self::finish) has kept of each measure. A row's words are at its own vertex, or
+    /// else at the index in its shard that `heads` has.
     pub async fn output(
         &self,
         graph: &mut Graph,
         rows: &Vertices,
         kept: &[Vec<Field<u64>>],
+        heads: Option<&Field<u32>>,
     ) -> Result<Output> {
-        self.output_words(graph, rows, |v, measure, word| kept[measure][word].get(v)).await
+        let cells = |members: Members, indices: &[u32], measure: usize, function| {
+            let head = |index| heads.map_or(index, |heads| heads.get(members.at(index)));
+            let word = |index, word: usize| kept[measure][word].get(members.at(head(index)));
+            cells_of(indices, function, self.functions_of(measure), word)
+        };
+        self.output_cells(graph, rows, cells).await
     }
 
-    /// Makes an output of measures that have been aggregated over the stored rows.
+    /// Makes an output of the job's sources, or else of all its vertices, from measures that have been aggregated over the stored rows.
     pub async fn output_readings(&self, graph: &mut Graph) -> Result<Output> {
         let readings = Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure)));
-        self.output_words(graph, &graph.vertices(), |v, measure, word| readings[measure].of(v)[word]).await
+        let rows = graph.sources();
+        let cells = |members: Members, indices: &[u32], measure: usize, function| {
+            let record = readings[measure].in_shard(members);
+            cells_of(indices, function, self.functions_of(measure), |index, word| record(index)[word])
+        };
+        self.output_cells(graph, &rows, cells).await
     }
 
-    /// `word` is given a vertex, a measure and a position among the words of its functions.
-    async fn output_words(
+    /// `cells` is given some members, their indices, a measure and one of its functions.
+    async fn output_cells(
         &self,
         graph: &mut Graph,
         rows: &Vertices,
-        word: impl Fn(Vertex, usize, usize) -> u64 + Sync,
+        cells: impl Fn(Members, &[u32], usize, Function) -> Vec<Cell> + Sync,
     ) -> Result<Output> {
         let types =
             Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure).numbers()));
         let column = |members: Members, position: usize| {
             let Value { name, calculation, calls } = &self.values[position];
+            let indices = members.indices();
             let of_call = |&(measure, function): &(usize, Function)| {
-                let cells =
-                    cells_of(members, function, self.functions_of(measure), |v, at| word(v, measure, at));
-                (function.gives(types[measure]), cells)
+                (function.gives(types[measure]), cells(members, &indices, measure, function))
             };
             let evaluated = calculation.evaluate(calls.iter().map(of_call).collect());
             let (numbers, cells) = evaluated.map_err(|error| error.in_value(name))?;
@@ -219,17 +254,17 @@ impl Values {
     }
 }
 
-/// The cells of a `function` at some members, whose `word`s are those of `all` the functions of its measure.
+/// The cells of a `function` at some indices, whose `word`s are those of `all` the functions of its measure.
 pub fn cells_of(
-    members: Members,
+    indices: &[u32],
     function: Function,
     all: &[Function],
-    word: impl Fn(Vertex, usize) -> u64,
+    word: impl Fn(u32, usize) -> u64,
 ) -> Vec<Cell> {
     let first = Function::words_of(all.split(|&it| it == function).next().unwrap_or_default());
     match function.words() {
-        1 => members.map(|v| [word(v, first), 0]),
-        _ => members.map(|v| [word(v, first), word(v, first + 1)]),
+        1 => indices.iter().map(|&it| [word(it, first), 0]).collect(),
+        _ => indices.iter().map(|&it| [word(it, first), word(it, first + 1)]).collect(),
     }
 }
 

@@ -42,7 +42,8 @@ async fn growth_during(work: impl Future) -> u64 {
     std::fs::write("/proc/self/clear_refs", "5").expect("the peak can be reset");
     let before = memory::usage().resident;
     work.await;
-    memory::usage().peak_resident - before
+    // The kernel takes the peak from counters that lag, so it may be just below an exact reading from which nothing grew.
+    memory::usage().peak_resident.max(before) - before
 }
 
 fn uniform(vertices: u64, edges: u64) -> Vec<(i64, i64)> {
@@ -68,12 +69,14 @@ fn every_kind_of_job() -> Vec<Job> {
         json!({"algorithm": "communities", "iterations": 2}),
         // At this resolution it still contracts level after level, but ends after two iterations.
         json!({"algorithm": "leiden", "resolution": 0}),
+        json!({"algorithm": "leiden", "resolution": 0, "start": "id", "edge_where": "ts < 0"}),
         json!({"algorithm": "scc"}),
         json!({"algorithm": "degree"}),
         json!({"algorithm": "triangles"}),
         json!({"algorithm": "cycles", "max_length": 3}),
         json!({"algorithm": "cycles", "max_length": 3, "sources": sources}),
         json!({"algorithm": "cycles", "max_length": 3, "sources": sources, "members": true}),
+        json!({"algorithm": "cycles", "max_length": 3, "members": true}),
         json!({"algorithm": "bfs", "sources": [0], "direction": "both", "stop_where": "bucket < 2"}),
         json!({"algorithm": "pagerank", "iterations": 3, "direction": "in"}),
         json!({"algorithm": "pagerank", "iterations": 3, "direction": "both"}),
@@ -93,7 +96,9 @@ fn every_kind_of_job() -> Vec<Job> {
         serde_json::from_value(job).unwrap()
     };
     let jobs: Vec<Job> = jobs.into_iter().map(named).collect();
-    assert!(Registry::standard().names().all(|name| jobs.iter().any(|job| job.algorithm == name)));
+    // A job of `rows` has no program for the engine. `python/tests/test_rows_at_a_hub.py` holds it to its memory.
+    let mut programs = Registry::standard().names().filter(|name| Registry::standard().is_by_vertex(name));
+    assert!(programs.all(|name| jobs.iter().any(|job| job.algorithm == name)));
     jobs
 }
 
@@ -226,7 +231,7 @@ async fn betweenness_resumes_in_the_memory_that_was_reserved_for_it() {
 async fn betweenness_takes_most_of_what_is_reserved_for_it_and_no_more_whenever_it_saves() {
     let _turn = take_turn().await;
     let rig = Rig::new(&uniform(400_000, 4_000_000), ONE_NODE);
-    let job = json!({"name": "wide", "algorithm": "betweenness", "sources": Vec::from_iter(0..16)});
+    let job = json!({"name": "wide", "algorithm": "betweenness", "sources": Vec::from_iter(0..32)});
     let jobs = [serde_json::from_value(job).unwrap()];
     let supersteps =
         rig.run(&jobs, Cadence::Every(u64::MAX), None, &Arc::default()).await[0].report.supersteps;

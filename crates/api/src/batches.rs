@@ -12,6 +12,9 @@ pub struct BatchSummary {
     pub id: BatchId,
     /// Its snapshot's name.
     pub graph: String,
+    /// The user who loaded that, or null if the operator did.
+    #[serde(default)]
+    pub loaded_by: Option<String>,
     /// When that was loaded, which tells it from others of its name. It is null while it loads, and once nothing is left of it.
     pub loaded_at: Option<u64>,
     /// The lowest of the jobs' ids.

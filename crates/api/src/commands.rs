@@ -32,8 +32,8 @@ pub struct Command {
 pub enum Target {
     /// The job with this id.
     Job(JobId),
-    /// The load whose request has this key.
-    Load(String),
+    /// The load whose request has this key, and this name for its snapshot.
+    Load(String, String),
     /// The export whose request has this key.
     Export(String),
 }

@@ -17,13 +17,34 @@ pub struct EdgesRequest {
     pub at: Option<Vec<Value>>,
     /// A SQL boolean over the edge columns, `src` and `dst`. Only rows for which it is true count.
     pub edge_where: Option<String>,
+    /// With `at`: only so many of each vertex's rows, the latest by `time`. A row that two vertices pick comes once.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub latest: Option<u64>,
+    /// With `latest`: an edge column of integers, dates or timestamps. NULL is the earliest. Without one, any rows will do.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time: Option<String>,
+    /// With `latest`: which of its rows a vertex picks from. By default it is both kinds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub direction: Option<Direction>,
     /// With more rows than this the request is refused, and says how many there are. It is 10,000 by default.
     pub limit: Option<u64>,
     /// The `next` of the last answer to this request.
     pub after: Option<String>,
-    /// The user who loaded the snapshot. It is needed unless the caller or the operator did.
+    /// The user who loaded the snapshot, or `.operator`. By default it is the caller's own, or else the operator's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
+}
+
+/// Some of the rows at a vertex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    /// Those that it has sent.
+    Out,
+    /// Those that it has received.
+    In,
+    /// All of them.
+    Both,
 }
 
 /// Some of the rows, column by column.
@@ -33,4 +54,7 @@ pub struct Edges {
     pub columns: Vec<RowsColumn>,
     /// If there are more rows, the `after` that gives them.
     pub next: Option<String>,
+    /// The ids that were passed over, because the snapshot has no such vertices.
+    #[serde(default)]
+    pub unknown: Vec<Value>,
 }

@@ -1,4 +1,4 @@
-//! Exports: the nodes write results to a shared folder or to S3 themselves.
+//! Exports: the nodes write results to a shared folder or an object store themselves.
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -17,7 +17,7 @@ pub struct ExportRequest {
     pub key: String,
     /// Jobs on one snapshot that have ended. For one without a result, an earlier table under its name is removed.
     pub jobs: Vec<JobId>,
-    /// An absolute path that all nodes share, or `s3://BUCKET/PREFIX`.
+    /// An absolute path that all nodes share, or a prefix under `s3://`, `gs://` or `abfss://`.
     pub to: String,
     /// Vertex columns to add to each table.
     #[serde(default)]

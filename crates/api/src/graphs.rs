@@ -7,6 +7,24 @@ use utoipa::ToSchema;
 
 use crate::spec::{EdgeTable, VertexTable, one_or_many};
 
+/// What `loaded_by` says for the operator. It cannot be a user's name.
+pub const OPERATOR: &str = ".operator";
+
+/// How a client names a snapshot, or its load.
+#[derive(Clone, Copy, Debug)]
+pub struct Mention<'a> {
+    /// Each user has names of their own.
+    pub name: &'a str,
+    /// Whose it is. By default it is the caller's, or else the operator's, or else the only one that the caller may use.
+    pub loaded_by: Option<&'a str>,
+}
+
+impl<'a, Text: AsRef<str> + ?Sized> From<&'a Text> for Mention<'a> {
+    fn from(name: &'a Text) -> Self {
+        Self { name: name.as_ref(), loaded_by: None }
+    }
+}
+
 /// Asks for a snapshot.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -38,7 +56,7 @@ pub enum Source {
     Generated(Generated),
 }
 
-/// Parquet or CSV tables. A path is absolute or starts with `s3://`, and names a file or a folder.
+/// Parquet or CSV tables. A path is absolute or starts with `s3://`, `gs://` or `abfss://`, and names a file or a folder.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct Files {
@@ -54,7 +72,7 @@ pub struct Files {
     /// With those, in place of `vertices` and `id_column`.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub vertex_tables: Vec<VertexTable>,
-    /// The edge table's source column, if not `src`.
+    /// The edge table's source column, if not `src`. This and the next two may list several columns, with commas between them.
     pub src_column: Option<String>,
     /// The edge table's destination column, if not `dst`.
     pub dst_column: Option<String>,
@@ -202,6 +220,9 @@ pub struct LoadStatus {
 /// A load that failed, was refused or was cancelled. Only one that came with an `Idempotency-Key` is remembered.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct FailedLoad {
+    /// The name that its snapshot was to have. Earlier releases did not record it.
+    #[serde(default)]
+    pub name: Option<String>,
     /// Who asked for it, unless the operator did.
     pub user: Option<String>,
     /// How long ago it ended, not counting time in which the cluster had no leader.
@@ -277,6 +298,16 @@ pub struct Graph {
     /// Whether all that is lost may be on nodes that are down, or that hold it back because they cannot read it for now.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub may_return: bool,
+    /// Whether its name alone means another snapshot to the caller, so that `loaded_by` is needed. Only listings say so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub shadowed: bool,
+}
+
+impl Graph {
+    /// What `loaded_by` must say to choose it among those of its name.
+    pub fn loaded_by(&self) -> String {
+        self.user.as_deref().unwrap_or(OPERATOR).to_owned()
+    }
 }
 
 /// What a load has taken from an earlier snapshot.
@@ -303,6 +334,9 @@ pub struct Property {
 pub struct EstimateRequest {
     /// The snapshot that supplies whichever counts are left out.
     pub graph: Option<String>,
+    /// The user who loaded it, or `.operator`, if its name alone means another.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub loaded_by: Option<String>,
     /// How many vertices.
     pub vertices: Option<u64>,
     /// How many edges.

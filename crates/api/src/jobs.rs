@@ -42,7 +42,7 @@ id! {
     BatchId
 }
 
-/// What the refusal of a batch says if some other user has the snapshot's name. The operator's load may yet take it.
+/// What the refusal of a batch says if only other users have a snapshot of that name. The expected one may yet be loaded.
 pub const NOT_YOURS: &str = "not by you or the operator";
 /// What the refusal of a batch says if its snapshot is older than [`Submission::loaded_within`]. A load may yet come.
 pub const NOT_LOADED_LATELY: &str = "has not been loaded lately";
@@ -59,8 +59,7 @@ pub struct Submission {
     pub key: String,
     /// The snapshot's name.
     pub graph: String,
-    /// The user who loaded that snapshot. Any user may take any name, so without this the batch is refused unless
-    /// the operator or the submitter loaded it.
+    /// The user who loaded that snapshot, or `.operator`. By default it is the submitter's own, or else the operator's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
     /// Refuses the batch unless the snapshot is being loaded, or a load of it has succeeded within so many milliseconds.
@@ -161,7 +160,7 @@ pub struct JobStatus {
     pub state: JobState,
     /// The latest superstep that it reached.
     pub superstep: u64,
-    /// The share of its work that a running job has done, from 0 to 1, if its algorithm can tell. `cycles` can.
+    /// The share of its work that a running job has done, from 0 to 1, if its algorithm can tell.
     #[serde(default)]
     pub progress: Option<f64>,
     /// The superstep of its latest committed checkpoint.

@@ -20,6 +20,7 @@ mod results;
 mod rows;
 mod spec;
 mod traces;
+mod vertex;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -42,6 +43,7 @@ pub use results::*;
 pub use rows::*;
 pub use spec::{EdgeTable, VertexTable};
 pub use traces::*;
+pub use vertex::*;
 
 /// What a coordinator does for its clients. A standby answers every call with [`ErrorKind::NotLeader`].
 ///
@@ -103,13 +105,13 @@ pub trait Service: Send + Sync {
 
     /// Ends the load of the snapshot with this name, and leaves nothing of it behind. If a user is given, it
     /// must be that user's.
-    async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()>;
+    async fn cancel_load(&self, name: Mention<'_>, user: Option<&str>) -> Result<()>;
 
     /// The snapshots that have been loaded, as far as `user` may know of them.
     async fn graphs(&self, user: Option<&str>) -> Result<Vec<Graph>>;
 
     /// Removes a snapshot, which must be `user`'s if one is given. Results computed on it stay readable.
-    async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()>;
+    async fn remove_graph(&self, name: Mention<'_>, user: Option<&str>) -> Result<()>;
 
     /// Predicts a node's peak memory.
     async fn estimate(&self, request: EstimateRequest) -> Result<Estimate>;
@@ -197,6 +199,9 @@ pub trait Service: Send + Sync {
 
     /// A page of the rows of a snapshot at or among some vertices, as the `user` may see them. The operator is none.
     async fn edges(&self, name: &str, request: EdgesRequest, user: Option<&str>) -> Result<Edges>;
+
+    /// One vertex of a snapshot, as the `user` may see it, with its rows in their results of a batch.
+    async fn vertex(&self, name: &str, request: VertexRequest, user: Option<&str>) -> Result<Vertex>;
 
     /// Starts an export, or follows the one with the same key, and waits at most `timeout` for its end. The jobs must
     /// be those of the request's user, if it has one.

@@ -16,7 +16,7 @@ pub struct Cost {
     pub mirrors: u64,
     /// How many remote neighbours have no copy.
     pub phantoms: u64,
-    /// Bytes of work messages.
+    /// Bytes of work messages. A batch counts more.
     pub bytes_sent: u64,
     /// Peak memory of edges, mirrors and their tables.
     pub graph_bytes: u64,
@@ -90,10 +90,13 @@ pub struct BatchReport {
     /// The most groups of nodes that worked on it at once.
     #[serde(default)]
     pub groups: u32,
-    /// Time from submission to the last job's end; supersteps and bytes with each pass counted once. The bytes
-    /// include the topology that was copied to form groups.
+    /// Time from submission to the last job's end; supersteps with each pass counted once. The bytes are all that the
+    /// nodes sent while they worked for it alone, and at least its `message_bytes`, its outputs and its checkpoints.
     #[serde(flatten)]
     pub cost: Cost,
+    /// The bytes of its passes' work messages, and of the topology that was copied to form groups.
+    #[serde(default)]
+    pub message_bytes: u64,
     /// The median of its jobs' waits.
     pub median_wait_seconds: f64,
     /// The wait that only the slowest 1% of its jobs exceed.

@@ -8,10 +8,14 @@ use utoipa::ToSchema;
 /// The header in which a node sends a blob's CRC-32C, in decimal.
 pub const CHECKSUM_HEADER: &str = "phantom-crc32c";
 
+/// Why a result of `rows` cannot be searched or joined.
+pub const NOT_BY_VERTEX: &str = "a result of `rows` has a row for each edge row and none for a vertex, so --ids, --top, --path-to, --with \
+    and --join do not apply; fetch all of it with --out or `export`, or narrow the job with `rows_where` and add columns with `values`";
+
 /// The blobs that make up one job's result.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Manifest {
-    /// The names of the columns beside `id`.
+    /// The names of the columns beside any `id`. The parts that an earlier release stored may lack the last ones.
     pub columns: Vec<String>,
     /// Whether the job chose those names, so that they mean nothing.
     #[serde(default)]
@@ -22,8 +26,11 @@ pub struct Manifest {
     pub decimals: BTreeMap<String, Option<[u8; 2]>>,
     /// How many rows the result has.
     pub rows: u64,
-    /// One for each shard, in order.
+    /// One for each shard, in order, if it is keyed by vertex.
     pub parts: Vec<ManifestPart>,
+    /// Otherwise it is one of `rows`, and has these instead.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pieces: Vec<Blob>,
 }
 
 /// One shard's share of a result.
@@ -59,9 +66,10 @@ impl Blob {
 impl Manifest {
     /// Every blob that it names.
     pub fn blobs_mut(&mut self) -> impl Iterator<Item = &mut Blob> {
-        self.parts.iter_mut().flat_map(|part| {
+        let of_parts = self.parts.iter_mut().flat_map(|part| {
             let chunks = part.ids.iter_mut().chain(&mut part.with).flatten();
             [&mut part.output, &mut part.keys].into_iter().chain(chunks)
-        })
+        });
+        of_parts.chain(&mut self.pieces)
     }
 }

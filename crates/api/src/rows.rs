@@ -10,6 +10,9 @@ use utoipa::ToSchema;
 pub struct RowsRequest {
     /// So many leading rows, the best first.
     pub top: Option<usize>,
+    /// With `top`: the column of the result whose greatest values lead.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub by: Option<String>,
     /// The rows of these vertices, in this order. A vertex that has none is left out.
     pub ids: Option<Vec<Value>>,
     /// The rows that `parent` leads through from this vertex back to a source, the source first.

@@ -12,7 +12,7 @@ pub const MAX_TRACE_STEPS: usize = 24;
 /// The most rows that are given for one step.
 pub const MAX_STEP_ROWS: usize = 10;
 
-/// Asks for the path to a vertex, of a job that gives `parent`, or for a shortest cycle from a source of `cycles`.
+/// Asks for the path to a vertex, of a job that gives `parent`, or for the cycle that gave it its row in `cycles`.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct TraceRequest {

@@ -40,11 +40,8 @@ pub(crate) struct Fragments {
     incomplete: Mutex<BTreeMap<(usize, u32), Incomplete>>,
 }
 
-#[derive(Default)]
-struct Incomplete {
-    bytes: Vec<u8>,
-    fragments: u32,
-}
+/// A message's fragments so far, by index.
+type Incomplete = BTreeMap<u32, Vec<u8>>;
 
 impl Fragments {
     /// Sends a message without waiting for room. The superstep loop stops producing when the exchange has none.
@@ -85,23 +82,20 @@ impl Fragments {
         let count = pop()?;
         let index = pop().filter(|&index| index < count)?;
         let number = pop()?;
-        let start = index as usize * FRAGMENT_BYTES;
-        let end = start + fragment.len();
 
+        // All threads need the lock, so nothing is copied under it.
+        let fragment = fragment.to_vec();
         let mut incomplete = self.incomplete.lock();
-        let message = incomplete.entry((from, number)).or_default();
-        if message.bytes.len() <= start {
-            message.bytes.resize(start, 0);
-            message.bytes.extend_from_slice(fragment);
-        } else {
-            message.bytes.get_mut(start..end)?.copy_from_slice(fragment);
-        }
-        message.fragments += 1;
-        if message.fragments < count {
+        let fragments = incomplete.entry((from, number)).or_default();
+        fragments.insert(index, fragment);
+        if fragments.len() < count as usize {
             return Some(Arrival::Fragment);
         }
-        let message = incomplete.remove(&(from, number))?;
-        Some(Arrival::Message(message.bytes.into()))
+        let fragments = incomplete.remove(&(from, number))?;
+        drop(incomplete);
+        let mut message = Vec::with_capacity(fragments.len() * FRAGMENT_BYTES);
+        fragments.into_values().for_each(|fragment| message.extend_from_slice(&fragment));
+        Some(Arrival::Message(message.into()))
     }
 }
 

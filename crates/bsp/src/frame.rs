@@ -124,6 +124,15 @@ impl<'a> FrameReader<'a> {
         Ok(buffer)
     }
 
+    /// As [`numbers`](Self::numbers), after whatever `list` holds.
+    pub fn numbers_after(&mut self, list: &mut Vec<i64>) -> Result<()> {
+        let packed = self.packed_numbers()?;
+        let start = list.len();
+        list.resize(start + packed.count, 0);
+        packed.unpack(&mut list[start..], |number| number);
+        Ok(())
+    }
+
     /// As [`numbers`](Self::numbers), for a list of `u32`, which is added to the end of `list`. Returns its length.
     pub fn numbers_onto(&mut self, list: &mut Vec<u32>) -> Result<usize> {
         let packed = self.packed_numbers()?;

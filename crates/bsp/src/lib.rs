@@ -10,7 +10,7 @@
 //!
 //! Rounds that move much data have three more tools. A [`ShardMap`] shuffles items to the nodes that hold their shards,
 //! once [`Buckets`] has sorted them. A [`SpillBuffer`] keeps what arrives for a later round, on disk if it must.
-//! A [`Sorter`] does both, in fewer bytes, for words that are wanted in order.
+//! A [`Sorter`] does both, in fewer bytes, for words that are wanted in order. [`Turns`] keep threads from waiting for one shard's lock.
 //!
 //! This crate knows nothing of graphs, or of what the bytes mean.
 
@@ -28,6 +28,8 @@ mod skewed;
 mod sorter;
 mod spill;
 mod superstep;
+mod trace;
+mod turns;
 
 pub use buckets::Buckets;
 pub use error::{Error, Result};
@@ -39,3 +41,4 @@ pub use shuffle::ShardMap;
 pub use sorter::{Sorter, SorterMemory};
 pub use spill::SpillBuffer;
 pub use superstep::{Costs, Driver, Traffic};
+pub use turns::Turns;

@@ -106,6 +106,16 @@ impl ShardMap {
         self.local.binary_search(&message.value()?).map_err(|_| Error::malformed())
     }
 
+    /// A name for one of a local shard's lists in a spill buffer, which does not depend on the node's other shards.
+    pub fn list(&self, local: usize, number: usize) -> u64 {
+        (self.local[local] as u64) << u32::BITS | number as u64
+    }
+
+    /// The shard that has a [list](Self::list).
+    pub fn shard_of_list(name: u64) -> usize {
+        (name >> u32::BITS) as usize
+    }
+
     /// Reads a field that names a shard of any node.
     pub fn read_shard(&self, message: &mut FrameReader) -> Result<usize> {
         let shard = message.value()?;

@@ -7,7 +7,7 @@
 //!
 //! A word should spread over its highest bits. Low bits that are zero in all words cost nothing.
 
-use parking_lot::Mutex;
+use std::sync::Arc;
 
 use crate::ascending::{read_band, write_band};
 use crate::buckets::Buckets;
@@ -17,6 +17,7 @@ use crate::reduce::{Greatest, Sums};
 use crate::round::{Host, Outbox, Rounds};
 use crate::shuffle::ShardMap;
 use crate::spill::SpillBuffer;
+use crate::turns::Handover;
 
 /// How many words a message has, as memory allows. Each doubling saves a bit a word, but more would leave the caches.
 const MOST_GATHERED: usize = 64 << 10;
@@ -40,9 +41,9 @@ pub struct Sorter<'a> {
     /// How many words make a message.
     gathered: usize,
     /// By shard and bin.
-    unsent: Vec<Mutex<Unsent>>,
-    /// By local shard, bin and band.
-    bands: SpillBuffer,
+    unsent: Vec<Handover<Unsent, Vec<u64>>>,
+    /// A [list](ShardMap::list) for each bin and band.
+    bands: Arc<SpillBuffer>,
 }
 
 /// What a sorter may use on one node.
@@ -52,7 +53,9 @@ pub struct SorterMemory {
     /// The bytes in which one thread sorts an average band.
     pub sorting: usize,
     /// Where the words that have come wait.
-    pub bands: SpillBuffer,
+    pub bands: Arc<SpillBuffer>,
+    /// The [`Sorter::band_bits`] of an earlier sort, if that has left words there. This one has the most that any node gives.
+    pub band_bits: Option<u32>,
 }
 
 #[repr(align(64))]
@@ -69,25 +72,26 @@ impl<'a> Sorter<'a> {
         shards: &'a ShardMap,
         bins_a_shard: usize,
         words: u64,
-        SorterMemory { gathering, sorting, bands }: SorterMemory,
+        SorterMemory { gathering, sorting, bands, band_bits }: SorterMemory,
     ) -> Result<Self> {
         let bins = shards.count() * bins_a_shard;
         let affordable = (gathering / size_of::<u64>() / bins).clamp(FEWEST_GATHERED, MOST_GATHERED);
         let gathered = affordable.min(TRIFLE.max((words / MESSAGES_A_BIN) as usize / bins));
         let limits = (Greatest(gathered as u64), Greatest(!sorting as u64));
-        let (Sums(all), (Greatest(largest), Greatest(lacking))) =
-            rounds.reduce((Sums(vec![words]), limits)).await?;
+        let earlier_bands = Greatest(band_bits.map_or(0, |bits| 1 << bits));
+        let ((Sums(all), Greatest(earlier_bands)), (Greatest(largest), Greatest(lacking))) =
+            rounds.reduce(((Sums(vec![words]), earlier_bands), limits)).await?;
         let words_a_bin = all.iter().sum::<u64>() / bins as u64;
         let fewest_bands =
             (2 * size_of::<u64>() as u64 * words_a_bin).div_ceil((!lacking).max(1)).next_power_of_two();
         let band_count = (words_a_bin / WORDS_A_BAND).min(fewest_bands.max(largest / WORDS_A_FRAME));
 
-        let empty = |_| Mutex::new(Unsent { words: Vec::new(), wanted: 0 });
-        let band_bits = band_count.max(1).ilog2();
+        let empty = |_| Handover::new(Unsent { words: Vec::new(), wanted: 0 });
+        let band_bits = earlier_bands.checked_ilog2().unwrap_or(band_count.max(1).ilog2());
         let sorter =
             Self { shards, bins_a_shard, band_bits, gathered, unsent: (0..bins).map(empty).collect(), bands };
         for turn in 0..bins {
-            sorter.unsent[sorter.in_turn(turn)].lock().wanted =
+            sorter.unsent[sorter.in_turn(turn)].lock().0.wanted =
                 (gathered * (turn + 1) / bins).max(TRIFLE).min(gathered);
         }
         Ok(sorter)
@@ -104,21 +108,25 @@ impl<'a> Sorter<'a> {
         // Threads that began at the same bin would queue behind each other.
         let first = bins.first().map_or(0, |&bin| bin as usize);
         for bin in (first..self.unsent.len()).chain(0..first) {
-            let mut words = by_bin.get(bin);
-            while !words.is_empty() {
-                let mut unsent = self.unsent[bin].lock();
-                let room = unsent.wanted - unsent.words.len();
-                let (fitting, rest) = words.split_at(room.min(words.len()));
-                unsent.words.reserve_exact(room);
-                unsent.words.extend_from_slice(fitting);
-                words = rest;
-                if fitting.len() == room {
-                    unsent.wanted = self.gathered;
-                    let full = std::mem::take(&mut unsent.words);
-                    drop(unsent);
-                    self.send(outbox, bin, full)?;
+            let words = by_bin.get(bin);
+            let lock = || self.unsent[bin].lock_or_leave(size_of_val(words), || words.to_vec());
+            let Some((mut unsent, left)) = (!words.is_empty()).then(lock).flatten() else { continue };
+            let mut full = Vec::new();
+            for mut words in left.iter().map(Vec::as_slice).chain([words]) {
+                while !words.is_empty() {
+                    let room = unsent.wanted - unsent.words.len();
+                    let (fitting, rest) = words.split_at(room.min(words.len()));
+                    unsent.words.reserve_exact(room);
+                    unsent.words.extend_from_slice(fitting);
+                    words = rest;
+                    if fitting.len() == room {
+                        unsent.wanted = self.gathered;
+                        full.push(std::mem::take(&mut unsent.words));
+                    }
                 }
             }
+            drop(unsent);
+            full.into_iter().try_for_each(|words| self.send(outbox, bin, words))?;
         }
         Ok(())
     }
@@ -142,23 +150,28 @@ impl<'a> Sorter<'a> {
     pub async fn finish(&self, rounds: &mut Rounds<impl Host>) -> Result<()> {
         let send = |turn: usize, outbox: &Outbox| {
             let bin = self.in_turn(turn);
-            let words = std::mem::take(&mut self.unsent[bin].lock().words);
+            let (mut unsent, left) = self.unsent[bin].lock();
+            let mut words = std::mem::take(&mut unsent.words);
+            drop(unsent);
+            words.extend(left.into_iter().flatten());
             if words.is_empty() { Ok(()) } else { self.send(outbox, bin, words) }
         };
         rounds.exchange(self.unsent.len(), (), send, |_, message| self.receive(message)).await
     }
 
     /// Moves the words of one band onto the end of `words`, in no order. It calls `tidy` after every few, which may remove some.
+    /// A band that `is_kept` can be taken again.
     pub fn take(
         &self,
         local: usize,
         bin: usize,
         band: usize,
+        is_kept: bool,
         words: &mut Vec<u64>,
         mut tidy: impl FnMut(&mut Vec<u64>),
     ) -> Result<()> {
         let least = (band as u64).unbounded_shl(u64::BITS - self.band_bits);
-        self.bands.take(self.list(local, bin, band), |frame| {
+        self.bands.read_or_take(self.list(local, bin, band), is_kept, |frame| {
             read_band(frame, least, words)?;
             tidy(words);
             Ok(())
@@ -190,6 +203,6 @@ impl<'a> Sorter<'a> {
     }
 
     fn list(&self, local: usize, bin: usize, band: usize) -> u64 {
-        ((local * self.bins_a_shard + bin) << self.band_bits | band) as u64
+        self.shards.list(local, bin << self.band_bits | band)
     }
 }

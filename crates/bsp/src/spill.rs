@@ -13,6 +13,7 @@ use phantom_storage::{Extent, Scratch, Spill};
 
 use crate::error::Result;
 use crate::frame::FrameReader;
+use crate::turns::Handover;
 
 /// Lists are spread over this many locks.
 const STRIPES: u64 = 61;
@@ -27,7 +28,7 @@ const RUN_BYTES: usize = 256 << 10;
 /// Any number of lists of frames, each named by a number. Threads may use it at once, but must not add to a list
 /// while it is being read.
 pub struct SpillBuffer {
-    stripes: Vec<Mutex<BTreeMap<u64, List>>>,
+    stripes: Vec<Handover<Stripe, NamedFrame>>,
     /// The memory of all lists.
     memory: AtomicUsize,
     limit: usize,
@@ -36,7 +37,12 @@ pub struct SpillBuffer {
     file: OnceLock<Spill>,
     /// Held by the one thread that is writing.
     next_stripe: Mutex<u64>,
+    /// How many steps have begun and not ended, in which some frames are in no list.
+    unfinished_steps: AtomicUsize,
 }
+
+type Stripe = BTreeMap<u64, List>;
+type NamedFrame = (u64, Vec<u8>);
 
 /// Its frames are those of `on_disk`, then those of `in_memory`.
 #[derive(Default)]
@@ -88,7 +94,7 @@ impl List {
 impl SpillBuffer {
     /// A buffer that moves enough of its lists to `scratch` to stay within `limit` bytes of memory.
     pub fn new(limit: usize, scratch: Scratch) -> Self {
-        let stripes = (0..STRIPES).map(|_| Mutex::default()).collect();
+        let stripes = (0..STRIPES).map(|_| Handover::new(Stripe::new())).collect();
         Self {
             stripes,
             memory: AtomicUsize::new(0),
@@ -96,16 +102,18 @@ impl SpillBuffer {
             scratch,
             file: OnceLock::new(),
             next_stripe: Mutex::new(0),
+            unfinished_steps: AtomicUsize::new(0),
         }
     }
 
     /// Appends a frame to the list called `name`.
     pub fn put(&self, name: u64, frame: &[u8]) -> Result<()> {
-        let memory = {
-            let mut stripe = self.stripe(name).lock();
-            let more = stripe.entry(name).or_default().push(frame);
-            self.memory.fetch_add(more, Relaxed) + more
+        let stripe = &self.stripes[(name % STRIPES) as usize];
+        let Some(locked) = stripe.lock_or_leave(frame.len(), || (name, frame.to_vec())) else {
+            return Ok(());
         };
+        self.push(&mut self.catch_up(locked), name, frame);
+        let memory = self.memory();
         // One thread begins to write near the limit. The others wait for it only beyond, which is what keeps the limit.
         let nearly_full = self.limit - self.limit / 16;
         if memory <= nearly_full {
@@ -119,18 +127,31 @@ impl SpillBuffer {
     /// Calls `visit` at the start of each frame of a list, in order. It must read the whole frame.
     pub fn read(&self, name: u64, visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
         // The list is taken out, so that no lock is held meanwhile.
-        let Some(list) = self.stripe(name).lock().remove(&name) else { return Ok(()) };
+        let Some(list) = self.stripe(name).remove(&name) else { return Ok(()) };
+        self.unfinished_steps.fetch_add(1, Relaxed);
         let outcome = self.visit(&list, visit);
-        self.stripe(name).lock().insert(name, list);
+        self.stripe(name).insert(name, list);
+        // A disk that has failed to read a list is not trusted with it again.
+        self.unfinished_steps.fetch_sub(outcome.is_ok().into(), Relaxed);
         outcome
     }
 
     /// As [`read`](Self::read), and removes the list.
     pub fn take(&self, name: u64, visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
-        let Some(list) = self.stripe(name).lock().remove(&name) else { return Ok(()) };
+        let Some(list) = self.stripe(name).remove(&name) else { return Ok(()) };
         let outcome = self.visit(&list, visit);
         self.memory.fetch_sub(list.memory, Relaxed);
         outcome
+    }
+
+    /// One or the other, as the list is to be `kept` or not.
+    pub fn read_or_take(
+        &self,
+        name: u64,
+        is_kept: bool,
+        visit: impl FnMut(&mut FrameReader) -> Result<()>,
+    ) -> Result<()> {
+        if is_kept { self.read(name, visit) } else { self.take(name, visit) }
     }
 
     /// Moves every list to disk now, to make room for something else.
@@ -150,8 +171,23 @@ impl SpillBuffer {
 
     /// Removes a list without reading it.
     pub fn remove(&self, name: u64) {
-        let list = self.stripe(name).lock().remove(&name);
+        let list = self.stripe(name).remove(&name);
         self.memory.fetch_sub(list.map_or(0, |list| list.memory), Relaxed);
+    }
+
+    /// Removes all lists but those whose names are `wanted`.
+    pub fn retain(&self, wanted: impl Fn(u64) -> bool) {
+        for stripe in 0..STRIPES {
+            for (_, list) in self.stripe(stripe).extract_if(.., |&name, _| !wanted(name)) {
+                self.memory.fetch_sub(list.memory, Relaxed);
+            }
+        }
+    }
+
+    /// Whether it has every frame that was put and not taken, once no thread uses it. Work that has failed or been stopped may
+    /// have lost some.
+    pub fn is_whole(&self) -> bool {
+        self.unfinished_steps.load(Relaxed) == 0
     }
 
     fn visit(&self, list: &List, mut visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
@@ -187,14 +223,16 @@ impl SpillBuffer {
                 None => self.scratch.create().map(|file| self.file.get_or_init(|| file))?,
             };
             *next_stripe += 1;
-            let mut stripe = self.stripe(*next_stripe).lock();
+            let mut stripe = self.stripe(*next_stripe);
             let mut after = Unbounded;
             while let Some((&name, list)) =
                 stripe.range_mut((after, Unbounded)).find(|(_, list)| list.memory > 0)
             {
+                self.unfinished_steps.fetch_add(1, Relaxed);
                 for run in std::mem::take(&mut list.in_memory) {
                     list.on_disk.push(file.append(&run.segments.concat())?);
                 }
+                self.unfinished_steps.fetch_sub(1, Relaxed);
                 self.memory.fetch_sub(std::mem::take(&mut list.memory), Relaxed);
                 after = Excluded(name);
                 MutexGuard::bump(&mut stripe);
@@ -203,8 +241,23 @@ impl SpillBuffer {
         Ok(())
     }
 
-    fn stripe(&self, name: u64) -> &Mutex<BTreeMap<u64, List>> {
-        &self.stripes[(name % STRIPES) as usize]
+    /// Locks the stripe of a list.
+    fn stripe(&self, name: u64) -> MutexGuard<'_, Stripe> {
+        self.catch_up(self.stripes[(name % STRIPES) as usize].lock())
+    }
+
+    fn catch_up<'a>(
+        &self,
+        (mut stripe, left): (MutexGuard<'a, Stripe>, Vec<NamedFrame>),
+    ) -> MutexGuard<'a, Stripe> {
+        left.iter().for_each(|(name, frame)| self.push(&mut stripe, *name, frame));
+        stripe
+    }
+
+    fn push(&self, stripe: &mut Stripe, name: u64, frame: &[u8]) {
+        if let more @ 1.. = stripe.entry(name).or_default().push(frame) {
+            self.memory.fetch_add(more, Relaxed);
+        }
     }
 }
 

@@ -226,7 +226,7 @@ async fn a_sorter_brings_every_word_to_its_band_once_however_little_memory_each_
         let mut rounds = Rounds::new(exchange, workers, ());
         let bytes = [1 << 16, 1 << 30, 0][rank];
         let bands = SpillBuffer::new(bytes, Scratch::new(Arc::new(MemoryDisk::default())));
-        let memory = SorterMemory { gathering: bytes, sorting: bytes, bands };
+        let memory = SorterMemory { gathering: bytes, sorting: bytes, bands: bands.into(), band_bits: None };
         let sorter =
             Sorter::new(&mut rounds, &shards, 2, (TASKS * WORDS_A_TASK) as u64, memory).await.unwrap();
         let send = |task: usize, outbox: &Outbox| {
@@ -244,7 +244,7 @@ async fn a_sorter_brings_every_word_to_its_band_once_however_little_memory_each_
                 (0..2).flat_map(|bin| (0..1 << sorter.band_bits()).map(move |band| (bin, band)))
             {
                 let mut words = Vec::new();
-                sorter.take(local, bin, band, &mut words, |_| {}).unwrap();
+                sorter.take(local, bin, band, false, &mut words, |_| {}).unwrap();
                 assert!(words.iter().all(|word| word >> (64 - sorter.band_bits()) == band as u64));
                 received.extend(words.into_iter().map(|word| ((2 * shard + bin) as u32, word)));
             }

@@ -117,7 +117,7 @@ impl Catalogue {
         self.run(async move {
             loop {
                 let seen = catalogue.wait_for_vacancy(&name, patience).await;
-                match catalogue.take_over(&name, seen).await {
+                match catalogue.take_over(&name, seen, patience).await {
                     Ok(won) => return won,
                     Err(reason) => warn!(%reason, "could not take the lead"),
                 }
@@ -185,7 +185,12 @@ impl Catalogue {
     }
 
     /// Makes `name` the leader if the head is still `seen`, and reads the log or writes it back.
-    async fn take_over(&self, name: &str, seen: Option<Bytes>) -> Result<(Leader, Contents), Deposed> {
+    async fn take_over(
+        &self,
+        name: &str,
+        seen: Option<Bytes>,
+        patience: Duration,
+    ) -> Result<(Leader, Contents), Deposed> {
         let found = Head::decode_or_blank(seen.as_deref())?;
         let forgotten = self.forgotten_by(&found);
         let head = match &forgotten {
@@ -226,7 +231,7 @@ impl Catalogue {
                 attempts: BTreeSet::new(),
             });
         };
-        Ok((Leader::start(log, self.store.is_shared(), self.rescue.clone(), bequeath), contents))
+        Ok((Leader::start(log, patience, self.rescue.clone(), bequeath), contents))
     }
 
     /// Reads the head, and fails if this process has already seen a later one. That happens when the store

@@ -22,6 +22,8 @@ pub(crate) type Rescue = Arc<dyn Fn(Backup) + Send + Sync>;
 pub struct Leader {
     term: u64,
     store: Arc<dyn Store>,
+    /// For how long a standby lets it be silent.
+    patience: Duration,
     /// Bounded by the callers, because each write has someone who waits for it.
     writes: mpsc::UnboundedSender<Write>,
     /// How the term ended. A `watch` would wake its waiters in a random order, which no simulation could replay.
@@ -39,6 +41,8 @@ struct Gauges {
     queued_bytes: u64,
     /// How much longer the task vouches for its coordinator.
     trust: Duration,
+    /// When the last write or heartbeat began that has succeeded.
+    heard_at: Option<Instant>,
 }
 
 struct Write {
@@ -61,17 +65,20 @@ impl Leader {
     /// If the term ends against the leader's will, `bequeath` is given the log before anybody is told.
     pub(crate) fn start(
         mut log: Log,
-        heartbeats: bool,
+        patience: Duration,
         rescue: Rescue,
         bequeath: impl FnOnce(Log) + Send + 'static,
     ) -> Self {
         let term = log.term();
         let (writes, queue) = mpsc::unbounded_channel();
         let (announce, ending) = oneshot::channel();
-        let gauges = Arc::new(Mutex::new(Gauges { room: log.room(), queued_bytes: 0, trust: Duration::MAX }));
+        let heartbeats = log.store().is_shared();
+        let gauges = Gauges { room: log.room(), queued_bytes: 0, trust: Duration::MAX, heard_at: None };
+        let gauges = Arc::new(Mutex::new(gauges));
         let leader = Self {
             term,
             store: log.store(),
+            patience,
             writes,
             ending: ending.shared(),
             gauges: gauges.clone(),
@@ -91,6 +98,12 @@ impl Leader {
     /// Whether the store is one that other coordinators can use too.
     pub fn has_shared_store(&self) -> bool {
         self.store.is_shared()
+    }
+
+    /// Whether it has been silent for so long that a standby may have taken over. This costs the store nothing, but relies on
+    /// clocks, so only a [`write`](Self::write) proves that it leads.
+    pub fn may_have_a_successor(&self) -> bool {
+        self.has_shared_store() && self.gauges.lock().heard_at.is_none_or(|at| at.elapsed() >= self.patience)
     }
 
     /// See [`Store::try_another_member`].
@@ -197,7 +210,9 @@ async fn lead(
         let bytes = bytes_of(&changes);
         // An empty write only checks for a rival. A store that is not shared has none, so it skips the fsync.
         if heartbeats || !changes.is_empty() {
+            let sent_at = Instant::now();
             log.append(changes).await?;
+            gauges.lock().heard_at = Some(sent_at);
         }
         if bytes > 0 || measured_at.elapsed() >= HEARTBEAT {
             let room = log.measure_room().await;

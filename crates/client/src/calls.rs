@@ -118,8 +118,9 @@ impl Client {
     }
 
     /// Cancels the load of a snapshot.
-    pub async fn cancel_load(&self, name: &str) -> Result<()> {
-        self.post(&format!("/v1/loads/{}/cancel", escape(name)), &()).await
+    pub async fn cancel_load<'n>(&self, load: impl Into<Mention<'n>>) -> Result<()> {
+        let Mention { name, loaded_by } = load.into();
+        self.post(&format!("/v1/loads/{}/cancel{}", escape(name), loader_query(loaded_by)), &()).await
     }
 
     /// The snapshots that have been loaded.
@@ -128,8 +129,9 @@ impl Client {
     }
 
     /// Removes a snapshot.
-    pub async fn remove_graph(&self, name: &str) -> Result<()> {
-        self.delete(&format!("/v1/graphs/{}", escape(name))).await
+    pub async fn remove_graph<'n>(&self, graph: impl Into<Mention<'n>>) -> Result<()> {
+        let Mention { name, loaded_by } = graph.into();
+        self.delete(&format!("/v1/graphs/{}{}", escape(name), loader_query(loaded_by))).await
     }
 
     /// Predicts a node's peak memory.
@@ -247,6 +249,15 @@ impl Client {
     /// A page of the rows of a snapshot at or among some vertices.
     pub async fn edges(&self, graph: &str, request: &EdgesRequest) -> Result<Edges> {
         self.post(&format!("/v1/graphs/{}/edges", escape(graph)), request).await
+    }
+
+    /// One vertex of a snapshot, and its rows in a batch's results.
+    pub async fn vertex(
+        &self,
+        graph: &str,
+        request: &phantom_api::VertexRequest,
+    ) -> Result<phantom_api::Vertex> {
+        self.post(&format!("/v1/graphs/{}/vertex", escape(graph)), request).await
     }
 
     /// One blob of a manifest, from whichever holder answers.
@@ -370,6 +381,10 @@ fn parse<T: DeserializeOwned>(answer: &[u8]) -> Result<T> {
 
 fn escape(text: &str) -> PercentEncode<'_> {
     utf8_percent_encode(text, NON_ALPHANUMERIC)
+}
+
+fn loader_query(loaded_by: Option<&str>) -> String {
+    loaded_by.map_or_else(String::new, |loader| format!("?loaded_by={}", escape(loader)))
 }
 
 /// Fails unless two jobs are of one submission. A cluster that is made anew gives out the same ids again.

@@ -4,35 +4,32 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use phantom_api::{Edges, EdgesRequest, ErrorKind, MAX_ROWS, Result};
-use phantom_filter::Filter;
-use phantom_format::columns::decimal;
-use phantom_protocol::{EdgeQuery, PickEdges, Route, Snapshot};
+use phantom_api::{Direction, Edges, EdgesRequest, ErrorKind, MAX_ROWS, Mention, Result};
+use phantom_filter::{Filter, time_field};
+use phantom_format::columns::{Field, decimal};
+use phantom_protocol::{EdgeQuery, EdgesFound, Latest, PickEdges, Route, Snapshot};
+use serde_json::json;
 
 use crate::admission::shorten;
-use crate::queries::{results, snapshots};
-use crate::rights::{self, Rights};
+use crate::names;
+use crate::queries::results;
+use crate::rights::Rights;
 use crate::rows::{describe_columns, id_of};
 use crate::view::View;
 
 /// The snapshot of this name, if the user may read it and all of it can be, where its shards are, and the user's rights.
 pub fn locate(
     view: View,
-    name: &str,
+    mention: Mention,
     user: Option<&str>,
-    loaded_by: Option<&str>,
 ) -> Result<(Arc<Snapshot>, Vec<Route>, Rights)> {
-    let (snapshot, rights) = rights::named(view, user, name)?;
-    snapshots::check_is_expected(view, name, snapshot.graph.user.as_deref(), user, loaded_by)?;
+    let (snapshot, rights) = names::snapshot(view, user, mention)?;
+    names::check_is_expected(view, user, mention, snapshot.full_name())?;
     let id = snapshot.id();
     if let Some(kind) = view.presence_of(id).refusal() {
         return Err(kind.because(view.describe_loss(id)));
     }
-    Ok((
-        snapshot.shape.clone(),
-        results::routes_on_either_side(view, &[id.body(), id.rows(), id.ids()]),
-        rights,
-    ))
+    Ok((snapshot.shape.clone(), results::routes_on_either_side(view, &snapshot.shape.read_objects()), rights))
 }
 
 /// What the nodes are to be asked, or why they cannot be. It takes time in proportion to the request.
@@ -43,6 +40,8 @@ pub fn pick_of(
     rights: &Rights,
 ) -> Result<PickEdges> {
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
+    let fields = rights.conceal(snapshot.clone()).row_fields();
+    let latest = latest_of(&request, &fields, rights)?;
     let EdgesRequest { among, at, edge_where: filter, limit, after, .. } = request;
     let (ids, needs_both_ends) = match (among, at) {
         (Some(ids), None) => (ids, true),
@@ -54,7 +53,6 @@ pub fn pick_of(
     }
     let ids = ids.iter().map(|id| id_of(id, snapshot.text_ids)).collect::<Result<BTreeSet<_>>>()?;
 
-    let fields = rights.conceal(snapshot.clone()).row_fields();
     if let Some(filter) = &filter {
         rights.check_expression(filter)?;
         let advice =
@@ -75,25 +73,55 @@ pub fn pick_of(
             })?,
     };
     Ok(PickEdges {
-        query: EdgeQuery { snapshot, routes, needs_both_ends, filter, columns },
+        query: EdgeQuery { snapshot, routes, needs_both_ends, filter, columns, latest },
         ids: ids.into_iter().collect(),
         limit: limit.unwrap_or(MAX_ROWS as u64),
         skip,
     })
 }
 
-/// A node's answer, as a client is given it. All pages together have so many `rows`.
-pub fn describe(request: &PickEdges, rows: u64, encoded: &[Bytes]) -> Result<Edges> {
-    let PickEdges { query: EdgeQuery { snapshot, columns, .. }, limit, skip, .. } = request;
+/// Which rows each vertex picks, given the `fields` of a row.
+fn latest_of(request: &EdgesRequest, fields: &[Field], rights: &Rights) -> Result<Option<Latest>> {
+    let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
+    let EdgesRequest { among, latest, time, direction, .. } = request;
+    let Some(count) = *latest else {
+        let is_plain = time.is_none() && direction.is_none();
+        return is_plain
+            .then_some(None)
+            .ok_or_else(|| invalid("`time` and `direction` need `latest`".into()));
+    };
+    if among.is_some() {
+        return Err(invalid("`latest` picks each vertex's rows, so it needs `at` and not `among`".into()));
+    }
+    let position = |time: &String| {
+        rights.check_expression(time)?;
+        let field = time_field(time, fields).map_err(invalid)?;
+        let position = fields.iter().skip(2).position(|it| it.name == field.name);
+        position
+            .ok_or_else(|| invalid(format!("`time` must be an edge column, and `{}` is an id", field.name)))
+    };
+    let sides = [Direction::In, Direction::Out].map(|opposite| *direction != Some(opposite));
+    Ok(Some(Latest { count, time: time.as_ref().map(position).transpose()?, sides }))
+}
+
+/// A node's answer, as a client is given it.
+pub fn describe(
+    request: &PickEdges,
+    EdgesFound { rows, unknown }: EdgesFound,
+    encoded: &[Bytes],
+) -> Result<Edges> {
+    let PickEdges { query: EdgeQuery { snapshot, columns, latest, .. }, ids, limit, skip } = request;
     if rows > *limit {
-        return Err(ErrorKind::Refused.because(format!(
-            "there are {rows} rows, and the limit is {limit}; raise --limit, or narrow them with --edge-where"
-        )));
+        let fewer =
+            if latest.is_some() { "lower --latest" } else { "narrow them with --edge-where or --latest" };
+        return Err(ErrorKind::Refused
+            .because(format!("there are {rows} rows, and the limit is {limit}; raise --limit, or {fewer}")));
     }
     let fields = snapshot.row_fields();
     let columns = describe_columns(&Vec::from_iter(columns.iter().map(|&it| fields[it].clone())), encoded)?;
     let end = skip.saturating_add(columns.first().map_or(0, |column| column.values.len() as u64));
-    Ok(Edges { columns, next: (end < rows).then(|| format!("{}{end}", cursor_prefix(snapshot))) })
+    let unknown = unknown.iter().filter_map(|&position| ids.get(position)).map(|id| json!(id)).collect();
+    Ok(Edges { columns, next: (end < rows).then(|| format!("{}{end}", cursor_prefix(snapshot))), unknown })
 }
 
 /// A cursor names its snapshot, so that no answer joins the pages of two that had the same name.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use phantom_algorithms::Registry;
 use phantom_api::{
     ErrorKind, ExportRequest, JobId, MAX_EXPORT_COLUMNS, MAX_EXPORT_PARTS, MAX_EXPORT_PLAN_BYTES,
-    MAX_QUOTED_BYTES, Provenance, Result,
+    MAX_QUOTED_BYTES, NOT_BY_VERTEX, Provenance, Result,
 };
 use phantom_protocol::{ClusterId, ExportPlan, ExportTable, ExportedResult, RunId, Snapshot};
 use phantom_publish::staging::Folder;
@@ -48,6 +48,8 @@ pub struct EndedJob {
     pub submitted_at: u64,
     /// Absent if it failed or was cancelled.
     pub output: Option<Object>,
+    /// Those of its [answer](phantom_protocol::Answer::pieces).
+    pub pieces: Vec<u32>,
     /// Whether its user may know the source of the snapshot.
     pub may_name_source: bool,
 }
@@ -56,21 +58,13 @@ pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry)
     let labels = if request.join { 1 } else { subject.jobs.len() };
     subject.provenance.source.take_if(|source| source.to_string().len() * labels > BYTES_FOR_QUOTES);
     // With no result there is no file to write, so no node will look at the snapshot.
-    let no_snapshot = || Snapshot {
-        id: RunId(0),
-        fields: Vec::new(),
-        text_ids: false,
-        edge_fields: Vec::new(),
-        row_pieces: Vec::new(),
-        row_ends: Vec::new(),
-        chunks: Vec::new(),
-        has_another_id: false,
-        mirroring: Default::default(),
-        shards: Vec::new(),
-    };
-    let snapshot = subject.snapshot.clone().unwrap_or_else(|| no_snapshot().into());
+    let snapshot = subject.snapshot.clone().unwrap_or_else(|| Snapshot::empty(RunId(0)).into());
     let invalid = |reason: String| ErrorKind::Invalid.because(reason);
     check_parts(&subject.jobs, &snapshot).map_err(invalid)?;
+    let by_row = subject.jobs.iter().find(|job| !algorithms.is_by_vertex(&job.line.algorithm));
+    if let Some(job) = by_row.filter(|_| request.join || !request.with.is_empty()) {
+        return Err(invalid(format!("job {}: {NOT_BY_VERTEX}", job.id)));
+    }
     let mut common_names = BTreeSet::from(["id".to_owned()]);
     common_names.append(&mut check_names(request.with.iter(), &common_names).map_err(invalid)?);
     let properties = Fingerprint::of(&request.with);
@@ -78,7 +72,8 @@ pub fn plan(request: &ExportRequest, mut subject: Subject, algorithms: Registry)
     let mut table = |path: String, jobs: &[EndedJob]| {
         let results = jobs.iter().filter_map(|job| Some(result(job, job.output?, request.join, algorithms)));
         let results = results.collect::<Result<Vec<_>, String>>()?;
-        check_names(results.iter().flat_map(|result| &result.names), &common_names)?;
+        let by_vertex = results.iter().filter(|result| result.pieces.is_empty());
+        check_names(by_vertex.flat_map(|result| &result.names), &common_names)?;
         output::check_destination(&path).map_err(|error| error.to_string())?;
         let label = label(&subject, jobs, request.join, &properties);
         let publisher = Publisher { table: Origin::labelled(&label), replace: request.replace };
@@ -128,7 +123,7 @@ fn result(
         columns if is_joined => columns.iter().map(|column| format!("{name}_{column}")).collect(),
         columns => columns.to_vec(),
     };
-    Ok(ExportedResult { output, names })
+    Ok(ExportedResult { output, names, pieces: job.pieces.clone() })
 }
 
 fn check_parts(jobs: &[EndedJob], snapshot: &Snapshot) -> Result<(), String> {
@@ -163,7 +158,10 @@ fn check_names<'a>(
 /// The bytes that a request decides of a table's entry in the plan.
 fn text_bytes(table: &ExportTable) -> usize {
     let names = table.results.iter().flat_map(|result| &result.names);
-    table.folder.path.len() + table.label.len() + names.map(String::len).sum::<usize>()
+    table.folder.path.len()
+        + table.label.len()
+        + names.map(String::len).sum::<usize>()
+        + table.results.iter().map(|result| size_of_val(&result.pieces[..])).sum::<usize>()
 }
 
 fn check_folders(jobs: &[EndedJob]) -> Result<(), String> {
@@ -204,6 +202,7 @@ mod tests {
                 line,
                 submitted_at: 0,
                 output: None,
+                pieces: Vec::new(),
                 may_name_source: true
             }])
             .is_err()
@@ -217,20 +216,10 @@ mod tests {
             line: JobLine::new(&json!({"name": number.to_string(), "algorithm": "cc"})).unwrap(),
             submitted_at: 0,
             output: Some(RunId(2).output(number / 2)),
+            pieces: Vec::new(),
             may_name_source: true,
         };
-        let snapshot = Snapshot {
-            id: RunId(1),
-            fields: Vec::new(),
-            text_ids: false,
-            edge_fields: Vec::new(),
-            row_pieces: Vec::new(),
-            row_ends: Vec::new(),
-            chunks: Vec::new(),
-            has_another_id: false,
-            mirroring: Default::default(),
-            shards: vec![ShardSize(1, 4); shards],
-        };
+        let snapshot = Snapshot { shards: vec![ShardSize(1, 4); shards], ..Snapshot::empty(RunId(1)) };
         let subject = Subject {
             cluster: ClusterId(1),
             graph: "g".into(),

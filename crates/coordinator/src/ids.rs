@@ -43,3 +43,19 @@ impl From<&str> for LoadKey {
 /// An export, through all its attempts: the idempotency key of its request.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ExportKey(pub Arc<str>);
+
+/// What one snapshot at a time is called, and its load. [`names`](crate::names) finds it from what a client has said.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Name<'a> {
+    /// Unless it is the operator.
+    pub loader: Option<&'a str>,
+    pub text: &'a str,
+}
+
+/// A name of the operator's.
+#[cfg(test)]
+impl<'a> From<&'a str> for Name<'a> {
+    fn from(text: &'a str) -> Self {
+        Self { loader: None, text }
+    }
+}

@@ -5,6 +5,7 @@
 //! caught up, which proves that this coordinator still leads, and until the write is [acknowledged](crate::history).
 
 mod additions;
+mod changes;
 mod offers;
 mod recall;
 mod touch;
@@ -80,6 +81,8 @@ pub struct Leadership {
     not_lost: Mutex<Result<()>>,
     /// The stamp of the last write that [added](Self::add) something, or that this leader has inherited. It too changes only under that lock.
     last_addition: Mutex<Option<RunId>>,
+    /// The same of the last [change](Self::change).
+    last_change: Mutex<Option<RunId>>,
     /// Each node that has called shares it until it is let in or turned away. It is granted in order of arrival, so whoever takes
     /// it alone comes after those nodes, and waits for no later ones.
     pub greetings: tokio::sync::RwLock<()>,
@@ -159,6 +162,7 @@ impl Leadership {
         let (unacknowledged, cluster) = restored.map_err(|reason| ErrorKind::Invalid.because(reason))?;
         let took_over = (started + now, cluster.view().cx.first_moment());
         let last_addition = Mutex::new(cluster.history().visible());
+        let last_change = Mutex::new(cluster.history().visible());
         let state = Mutex::new(State {
             pending: unacknowledged,
             cluster,
@@ -182,6 +186,7 @@ impl Leadership {
             has_answered: AtomicBool::default(),
             not_lost: Mutex::new(Ok(())),
             last_addition,
+            last_change,
             greetings: Default::default(),
             recalled: Some(Recalled::default()).into(),
             long_recalls: Semaphore::new(LONG_RECALLS),
@@ -248,11 +253,6 @@ impl Leadership {
     /// As [`Self::ask`], for a request that writes.
     pub async fn write<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
         self.answer(Access::Write, request).await
-    }
-
-    /// As [`Self::write`], for a request that draws no stamp by itself.
-    pub async fn change<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
-        self.write(stamped(request)).await
     }
 
     /// This is answered with no node up too, since it says which are down and what is awaited.
@@ -493,6 +493,12 @@ impl Leadership {
         if let Some(stamp) = self.state.lock().cluster.history().sought() {
             warn!("no tail leads to the write that a keeper has named; leading again without it");
             self.experience.lock().sought_in_vain = Some(stamp);
+            return Ok(());
+        }
+        if self.act(|cluster| cluster.history().has_been_passed_over(&cluster.view().tables.root)) {
+            warn!(
+                "the nodes have followed another leader meanwhile; leading again, to take its writes from them"
+            );
             return Ok(());
         }
         if self.state.lock().cluster.history().is_adopted() {

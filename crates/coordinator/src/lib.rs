@@ -9,6 +9,7 @@
 //! | `cluster` | the state machine, which passes each event to the parts that it concerns |
 //! | `queries`, `rights` | the state as clients see it, and what each user may read of a snapshot |
 //! | `activity` | how busy the cluster has been, and each batch's timeline |
+//! | `capacity` | how long a night would take on machines that do not exist, for `estimate` |
 //! | `scheduler` | the queue, and the policies that decide what runs next from a read-only `view` |
 //! | `runs` | attempts, with one life cycle for every kind; the layouts on the nodes; each node's memory |
 //! | `work` | the loads, passes and exports that have not ended |
@@ -22,6 +23,7 @@
 
 mod activity;
 mod admission;
+pub mod capacity;
 mod cluster;
 mod context;
 mod definition;
@@ -36,14 +38,17 @@ mod job_line;
 mod leader;
 mod like;
 mod membership;
+mod names;
 mod origin;
 mod permits;
 mod placement;
 mod queries;
+mod receiving;
 mod replication;
 mod resumption;
 mod retention;
 mod rights;
+mod roots;
 mod rows;
 mod runs;
 mod scheduler;
@@ -53,6 +58,7 @@ mod single_flight;
 mod sizing;
 mod source;
 mod tables;
+mod vertex;
 mod view;
 mod work;
 
@@ -111,6 +117,8 @@ pub struct Config {
     pub founding_wait: Duration,
     /// The operator's word that the loss for which a restore or a leader has named this term is given up.
     pub abandoned_term: u64,
+    /// The folders and prefixes from which users may load. A load that goes on without its client is held to them.
+    pub load_roots: Vec<String>,
     /// For fault tests: whether to split jobs and move passes at random, as well as where that pays.
     pub is_restless: bool,
     /// For tests: whether to check the state after every event, and panic if it is wrong. That takes time for every node and shard.
@@ -237,7 +245,7 @@ pub fn start(
                 biased;
                 ended = term => ended?,
                 never = leadership.keep_in_touch(&network) => match never {},
-                never = leading.resume_loads(&leadership) => match never {},
+                never = leading.resume_loads(&leadership, &config.load_roots) => match never {},
             }
             *leading.leadership.lock() = None;
         }

@@ -4,14 +4,17 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use phantom_ingest::{Carry, Earlier, Identity, Origins};
-use phantom_protocol::{Like, Peers, Route, RunId, ShardSize, StoredSplit};
+use phantom_api::LoadRequest;
+use phantom_ingest::{Earlier, Identity, Inheritance, NotKept, OfferedSegment, OriginRecord, Origins};
+use phantom_protocol::{Like, Peers, ShardSize, StoredSplit};
+use phantom_tables::Run;
 
+use crate::placement::{ByShard, Ring};
 use crate::queries::results;
-use crate::tables::records::SnapshotRecord;
+use crate::tables::records::{SegmentRecord, SnapshotRecord};
 use crate::view::View;
 use crate::work::{Load, NOT_PLACED, Offered};
-use crate::{placement, rights};
+use crate::{names, placement};
 
 /// The most that a stored key takes.
 const KEY_BYTES: u64 = 10;
@@ -22,62 +25,94 @@ const MOST_IMBALANCE: f64 = 1.1;
 /// What the nodes of one attempt are told.
 pub struct Offer {
     pub origins: Arc<Origins>,
-    placement: Option<Earlier>,
-    /// The snapshot and the routes of its shards, if anything may be taken from it.
-    snapshot: Option<(RunId, Vec<Route>)>,
+    /// With the routes of all shards, if anything may be taken from the snapshot.
+    like: Option<Like>,
 }
 
 impl Offer {
     /// For an attempt with so many `shards`.
     pub fn new(view: View, load: &Load, shards: usize) -> (Self, Offered) {
-        let fitting = |earlier: Earlier| match earlier.record.linked.len() == shards {
-            true => Ok(earlier),
-            false => Err("the load began without it"),
-        };
-        let placement = earlier(view, load).map(|earlier| earlier.and_then(fitting)).transpose();
-        let carry = carry(view, load);
-        let numbers =
-            carry.iter().flat_map(|carry| &carry.origins).flatten().map(|&(number, _)| number as usize);
-        let mut carried = Vec::from_iter(numbers.map(|number| &load.origins[number]));
-        carried.sort_by_key(|origin| origin.splits.start);
+        let fitting = |snapshot: &&SnapshotRecord| snapshot.shape.shards.len() == shards;
+        let usable =
+            usable(view, load).map(|it| Some(it?).filter(fitting).ok_or("the load began without it"));
+        let placement = usable.map(|snapshot| placement_of(snapshot?)).transpose();
+        let snapshot = usable.and_then(Result::ok);
+        let gave_up = load.offered.gave_up;
+        let inheritance = snapshot.filter(|_| gave_up.is_none()).and_then(|it| inheritance(view, load, it));
+
+        let inherited = inheritance.iter().flat_map(Inheritance::origins);
+        let mut skipped = Vec::from_iter(inherited.map(|&(number, _)| &load.origins[number as usize]));
+        skipped.sort_by_key(|origin| origin.splits.start);
+        let segments = Vec::from_iter(snapshot.into_iter().flat_map(SnapshotRecord::segments));
+        let places = inheritance.iter().flat_map(|it| &it.segments).map(|segment| segment.place);
+        let origins = Arc::new(Origins::new(&load.origins, inheritance.clone()));
         let offered = Offered {
             why_no_placement: placement.as_ref().err().copied(),
-            carried: carried.iter().map(|origin| origin.splits.clone()).collect(),
-            carried_bytes: carried.iter().map(|origin| origin.bytes).sum(),
-            why_no_rows: load.offered.why_no_rows,
+            origins: origins.clone(),
+            segments: places.map(|place| segments[place].clone()).collect(),
+            skipped: skipped.iter().map(|origin| origin.splits.clone()).collect(),
+            skipped_bytes: skipped.iter().map(|origin| origin.bytes).sum(),
+            gave_up,
         };
-        let placement = placement.ok().flatten();
-        let snapshot = named(view, load).filter(|_| placement.is_some() || carry.is_some()).map(|snapshot| {
-            let objects = snapshot.id().all_series().into_iter().filter(|&it| view.replication.lists(it));
-            (snapshot.id(), results::routes(view, &Vec::from_iter(objects)))
+
+        // An attempt that has found the placement wanting need not judge it again.
+        let is_wanting = matches!(gave_up, Some(NotKept::Unlike | NotKept::Decayed | NotKept::Uneven));
+        let earlier = placement.ok().flatten().filter(|_| !is_wanting);
+        let like = snapshot.filter(|_| earlier.is_some() || inheritance.is_some()).map(|snapshot| {
+            let objects = [snapshot.id().ids(), snapshot.id().body()].into_iter().chain(offered.objects());
+            let routes = results::routes(view, &Vec::from_iter(objects));
+            Like { snapshot: snapshot.id(), earlier, segments: snapshot.shape.segments().collect(), routes }
         });
-        let first_splits = load.origins.iter().map(|origin| origin.splits.start).collect();
-        (Self { origins: Arc::new(Origins { first_splits, carry }), placement, snapshot }, offered)
+        (Self { origins, like }, offered)
     }
 
     pub fn to_node(&self, peers: &Peers) -> Option<Like> {
-        let (snapshot, routes) = self.snapshot.as_ref()?;
-        let readers = Carry::readers(routes.len(), &peers.ranks);
-        let own = routes.iter().zip(readers).filter(|&(_, rank)| rank as usize == peers.rank);
-        let routes = own.map(|(route, _)| route.clone()).collect();
-        Some(Like { snapshot: *snapshot, earlier: self.placement.clone(), routes })
+        let Like { snapshot, earlier, segments, routes } = self.like.as_ref()?;
+        let routes = peers.own(routes);
+        Some(Like { snapshot: *snapshot, earlier: earlier.clone(), segments: segments.clone(), routes })
     }
 }
 
-/// The rows that a load can take from the snapshot that it names, if there are any.
-fn carry(view: View, load: &Load) -> Option<Carry> {
-    let snapshot = named(view, load).filter(|_| load.offered.why_no_rows.is_none())?;
-    let is_whole = !snapshot.id().all_series().into_iter().any(|object| view.replication.is_missing(object));
-    let origins = load.source.match_origins(&load.origins, &snapshot.origins);
-    let vertices = snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices);
-    let shards = vertices.zip(snapshot.origin_pieces.iter().copied()).collect();
-    (is_whole && origins.iter().any(Option::is_some)).then_some(Carry { origins, shards })
+/// The segments that a load should inherit from a `snapshot`, if there are any.
+fn inheritance(view: View, load: &Load, snapshot: &SnapshotRecord) -> Option<Inheritance> {
+    let is_at_hand = |object| view.replication.is_reachable(object, view.members.roster());
+    // A snapshot that stores its properties in its body would leave them on the disks.
+    let has_plain_body = !snapshot.shape.chunks.is_empty();
+    let has_its_placement = snapshot.placement.is_some() == snapshot.graph.by_community;
+    if !has_plain_body || !has_its_placement || !is_at_hand(snapshot.id().body()) {
+        return None;
+    }
+    let segments = Vec::from_iter(snapshot.segments());
+    let is_whole =
+        |segment: &SegmentRecord| segment.series().into_iter().all(|(object, _)| is_at_hand(object));
+    let offered = Vec::from_iter(segments.iter().map(|segment| OfferedSegment {
+        rows: segment.rows,
+        origin_pieces: if is_whole(segment) { &segment.origin_pieces } else { &[] },
+    }));
+    let segments = load.source.choose_segments(&load.origins, &snapshot.origins, &offered);
+    (!segments.is_empty()).then(|| Inheritance {
+        segments,
+        edited_segments: snapshot.inherited.len(),
+        vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect(),
+        id_bytes: id_bytes(snapshot),
+        was_hurried: snapshot.was_hurried,
+    })
 }
 
-/// The snapshot that a load names, if its user may use all of that.
 fn named<'a>(view: View<'a>, load: &Load) -> Option<&'a SnapshotRecord> {
-    let (snapshot, rights) = rights::named(view, load.user.as_deref(), load.like.as_deref()?).ok()?;
+    named_by(view, load.user.as_deref(), load.like.as_deref())
+}
+
+/// The snapshot that a load is to be `like`, if its `user` may use all of that.
+fn named_by<'a>(view: View<'a>, user: Option<&str>, like: Option<&str>) -> Option<&'a SnapshotRecord> {
+    let (snapshot, rights) = names::snapshot(view, user, like?.into()).ok()?;
     rights.is_all().then_some(snapshot)
+}
+
+/// The runs of files that the snapshot has which a `request` names.
+pub fn runs(view: View, request: &LoadRequest) -> Vec<(Run, Identity)> {
+    let snapshot = named_by(view, request.user.as_deref(), request.like.as_deref());
+    snapshot.into_iter().flat_map(|it| &it.origins).filter_map(OriginRecord::run).collect()
 }
 
 /// The stored splits that a load may share with that snapshot.
@@ -87,8 +122,8 @@ pub fn splits(view: View, load: &Load) -> BTreeMap<Identity, StoredSplit> {
     splits.filter_map(|(&identity, &split)| Some((identity?, split))).collect()
 }
 
-/// The placement that a load may keep, if it names a snapshot, or else why it cannot.
-fn earlier(view: View, load: &Load) -> Option<Result<Earlier, &'static str>> {
+/// The snapshot whose shards a load may go on from, if it names one, or else why it cannot.
+fn usable<'a>(view: View<'a>, load: &Load) -> Option<Result<&'a SnapshotRecord, &'static str>> {
     load.like.is_some().then(|| {
         let snapshot = named(view, load).ok_or("there is no such snapshot, or you may not use all of it")?;
         if view.replication.is_missing(snapshot.id().ids()) {
@@ -97,22 +132,45 @@ fn earlier(view: View, load: &Load) -> Option<Result<Earlier, &'static str>> {
         if snapshot.shape.text_ids != load.source.has_text_ids() {
             return Err("its ids are of another type");
         }
-        let record = snapshot.placement.clone().ok_or(match snapshot.graph.by_community {
-            true => "an earlier release loaded it",
-            false => NOT_PLACED,
-        })?;
-        if !suits_ring(view, record.linked.len()) {
+        if !suits_ring(view, snapshot.shape.shards.len()) {
             return Err("it was divided for another number of nodes");
         }
-        let vertices = snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices));
-        let id_bytes = snapshot.id_bytes.max(KEY_BYTES * vertices.max().unwrap_or(0));
-        Ok(Earlier { record, id_bytes })
+        Ok(snapshot)
     })
 }
 
-/// How many shards a load must have to keep a placement, if it may.
+fn placement_of(snapshot: &SnapshotRecord) -> Result<Earlier, &'static str> {
+    let record = snapshot.placement.clone().ok_or(match snapshot.graph.by_community {
+        true => "an earlier release loaded it",
+        false => NOT_PLACED,
+    })?;
+    Ok(Earlier { record, id_bytes: id_bytes(snapshot) })
+}
+
+fn id_bytes(snapshot: &SnapshotRecord) -> u64 {
+    let vertices = snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices));
+    snapshot.id_bytes.max(KEY_BYTES * vertices.max().unwrap_or(0))
+}
+
+/// How many shards a load must have to keep a placement or to inherit segments, if it may do either.
 pub fn shards(view: View, load: &Load) -> Option<usize> {
-    earlier(view, load)?.ok().map(|earlier| earlier.record.linked.len())
+    let snapshot = usable(view, load)?.ok()?;
+    (snapshot.placement.is_some() || !snapshot.origins.is_empty()).then_some(snapshot.shape.shards.len())
+}
+
+/// Replicas on a `ring` for a load with so many `shards`, beside the segments that it may inherit, so that those need not move.
+/// Each shard is built by its first replica, so there are none unless those can share the work evenly.
+pub fn replicas(view: View, load: &Load, shards: usize, ring: &Ring) -> Option<ByShard> {
+    let may_inherit = |it: &&SnapshotRecord| !it.origins.is_empty() && it.shape.shards.len() == shards;
+    let snapshot = usable(view, load)?.ok().filter(may_inherit).filter(|_| load.offered.gave_up.is_none())?;
+    let holders = view.replication.snapshot_holders(snapshot.id());
+    let mut replicas = placement::replicas(&holders, ring, view.members.copies());
+    let builders = placement::assign(&replicas, ring);
+    for (replicas, builder) in replicas.iter_mut().zip(builders) {
+        let place = replicas.iter().position(|&node| node == builder)?;
+        replicas.swap(0, place);
+    }
+    Some(replicas)
 }
 
 /// Whether so many shards are about as good as those that a load would make now. A large ring is seldom the same twice.

@@ -136,9 +136,9 @@ impl Origin {
         });
     }
 
-    /// Whether a load of the operator's has made it, or repeated it.
-    pub fn is_of_operator(&self) -> bool {
-        self.successes.iter().any(|success| success.user.is_none())
+    /// Whether a load of this user's has made it, or repeated it.
+    pub fn was_loaded_by(&self, user: Option<&str>) -> bool {
+        self.successes.iter().any(|success| success.user.as_deref() == user)
     }
 
     /// How long ago a load by any of these `users` last succeeded. Uptime stands still while the cluster is down, and a new

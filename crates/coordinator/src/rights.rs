@@ -13,13 +13,24 @@ use phantom_protocol::{ExportPlan, Snapshot};
 use serde_json::Value;
 use serde_json::value::RawValue;
 
+use crate::ids::Name;
 use crate::job_line::JobLine;
 use crate::tables::records::{JobRecord, SnapshotRecord};
 use crate::view::View;
 
 /// The fields of a job that are known to name no column. Any other is searched, so a new field cannot be forgotten.
-const FIELDS_WITHOUT_COLUMNS: [&str; 8] =
-    ["name", "user", "algorithm", "sources", "uses", "direction", "over", "missing_sources"];
+const FIELDS_WITHOUT_COLUMNS: [&str; 10] = [
+    "name",
+    "user",
+    "algorithm",
+    "sources",
+    "uses",
+    "direction",
+    "over",
+    "missing_sources",
+    "isolated",
+    "frames",
+];
 
 /// What may stand before the name of a snapshot's column. Any other qualifier is the alias of a result.
 const QUALIFIERS: [&str; 2] = ["self.", "other."];
@@ -106,9 +117,9 @@ impl Rights {
     }
 }
 
-/// The rights of `user` to a snapshot that the `loader` has loaded, or is loading, under this name.
-pub fn to_load(view: View, user: Option<&str>, name: &str, loader: Option<&str>) -> Option<Rights> {
-    granted(view, user, loader, |pattern| pattern.matches(name))
+/// The rights of `user` to a snapshot that is loaded, or being loaded, under this name.
+pub fn to_load(view: View, user: Option<&str>, name: Name) -> Option<Rights> {
+    granted(view, user, name.loader, |pattern| pattern.matches(name.text))
 }
 
 /// The rights of `user` to a snapshot.
@@ -118,22 +129,30 @@ pub fn to_snapshot(view: View, user: Option<&str>, snapshot: &SnapshotRecord) ->
 
 /// A snapshot that had to give up its name keeps the grants that it had. Its new name, which nobody chose, is matched only
 /// by a grant that spells it out.
-fn matches(pattern: &glob::Pattern, snapshot: &SnapshotRecord) -> bool {
+pub fn matches(pattern: &glob::Pattern, snapshot: &SnapshotRecord) -> bool {
     pattern.matches(snapshot.first_name()) || pattern.as_str() == snapshot.graph.name
 }
 
 /// The rights of `user` to the load that has this name, or else to the snapshot. That is where a batch would run.
-pub fn to_name(view: View, user: Option<&str>, name: &str) -> Result<Rights> {
+pub fn to_name(view: View, user: Option<&str>, name: Name) -> Result<Rights> {
     match view.loads.named(name) {
-        Some(load) => to_load(view, user, name, load.user.as_deref()).ok_or_else(|| no_snapshot(name)),
+        Some(_) => to_load(view, user, name).ok_or_else(|| no_snapshot(name.text)),
         None => named(view, user, name).map(|(_, rights)| rights),
     }
 }
 
 /// The snapshot with this name, if `user` has any rights to it.
-pub fn named<'a>(view: View<'a>, user: Option<&str>, name: &str) -> Result<(&'a SnapshotRecord, Rights)> {
+pub fn named<'a>(view: View<'a>, user: Option<&str>, name: Name) -> Result<(&'a SnapshotRecord, Rights)> {
     let with_rights = |snapshot| Some((snapshot, to_snapshot(view, user, snapshot)?));
-    view.tables.snapshots.named(name).ok().and_then(with_rights).ok_or_else(|| no_snapshot(name))
+    view.tables.snapshots.named(name).ok().and_then(with_rights).ok_or_else(|| {
+        match view.tables.snapshots.once_named(name).filter(|_| name.loader == user) {
+            Some(own) => ErrorKind::NotFound.because(format!(
+                "your snapshot {} is now called {}; use that name, or remove it if you mean another's",
+                name.text, own.graph.name
+            )),
+            None => no_snapshot(name.text),
+        }
+    })
 }
 
 /// The rights with which a job that has not ended would be accepted now.
@@ -141,7 +160,7 @@ pub fn of_open_job(view: View, job: &JobRecord) -> Option<Rights> {
     let user = job.acting_user();
     let batch = view.tables.jobs.batch_of(job);
     match job.awaits_load {
-        true => to_load(view, user, &batch.graph, batch.loader.as_deref()),
+        true => to_load(view, user, batch.snapshot_name()),
         false => to_snapshot(view, user, &view.tables.snapshots[job.snapshot]),
     }
 }

@@ -9,6 +9,7 @@ use futures::stream::FuturesUnordered;
 use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
 use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Column, Field, Kind, decimal};
+use phantom_format::graph::Ranking;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, Route, StoredResult};
 use phantom_transport::{Client, Request};
@@ -23,8 +24,14 @@ pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
     let invalid = |reason: String| Err(ErrorKind::Invalid.because(reason));
     let id = |value: &Value| id_of(value, result.snapshot.text_ids);
     let has = |column: &str| !result.has_chosen_columns && result.columns.iter().any(|name| name == column);
+    if request.by.is_some() && request.top.is_none() {
+        return invalid("`by` orders the leading rows, so it needs `top`".into());
+    }
     match (request.top, &request.ids, &request.path_to) {
-        (Some(count), None, None) if count <= MAX_ROWS => Ok(Pick::Top(count)),
+        (Some(count), None, None) if count <= MAX_ROWS => {
+            let ranking = Ranking::new(&result.columns, result.has_chosen_columns, request.by.as_deref());
+            ranking.map(|ranking| Pick::Top(count, ranking)).or_else(invalid)
+        }
         (None, Some(ids), None) if ids.len() <= MAX_ROWS => {
             let mut ids = ids.iter().map(id).collect::<Result<Vec<_>>>()?;
             let mut seen = BTreeSet::new();
@@ -100,10 +107,11 @@ pub async fn ask_at<T>(
 /// A node's answer, as a client is given it.
 pub fn describe(request: &PickRows, (precisions, encoded): &Picked) -> Result<Rows> {
     let StoredResult { snapshot, columns, properties, .. } = &request.result;
-    // The kinds of these do not matter.
-    let field = |(name, &precision)| Field { precision, ..Field::new(name, Kind::Int) };
-    let own = ["id"].into_iter().chain(columns.iter().map(String::as_str)).zip(precisions).map(field);
-    let fields = Vec::from_iter(own.chain(properties.iter().map(|&field| snapshot.fields[field].clone())));
+    let computed =
+        precisions.get(1..precisions.len().saturating_sub(properties.len())).ok_or_else(malformed)?;
+    let mut fields = vec![Field::new("id", Kind::Int)];
+    fields.extend(computed_fields(columns, computed));
+    fields.extend(properties.iter().map(|&field| snapshot.fields[field].clone()));
     let columns = describe_columns(&fields, encoded)?;
 
     let Pick::PathTo(end) = &request.pick else { return Ok(Rows { columns, rest_of_path: None }) };
@@ -116,11 +124,20 @@ pub fn describe(request: &PickRows, (precisions, encoded): &Picked) -> Result<Ro
     Ok(Rows { columns, rest_of_path: Some(first_parent).filter(|parent| !parent.is_null()) })
 }
 
+/// Those of a job's columns that its result has, which are as many as it has `precisions`. One of an earlier release may lack the last ones.
+pub fn computed_fields(names: &[String], precisions: &[Option<Precision>]) -> Vec<Field> {
+    // The kinds of these do not matter.
+    let field = |(name, &precision)| Field { precision, ..Field::new(name, Kind::Int) };
+    names.iter().zip(precisions).map(field).collect()
+}
+
+pub fn malformed() -> phantom_api::Error {
+    ErrorKind::Unavailable.because("a node's rows are malformed")
+}
+
 /// The encoded columns of a node's answer, as a client is given them. A decimal and its digits are one.
 pub fn describe_columns(fields: &[Field], encoded: &[Bytes]) -> Result<Vec<RowsColumn>> {
-    let decode = |bytes: &Bytes| {
-        Column::decode(bytes).map_err(|_| ErrorKind::Unavailable.because("a node's rows are malformed"))
-    };
+    let decode = |bytes: &Bytes| Column::decode(bytes).map_err(|_| malformed());
     let describe = |(field, column, digits): (&Field, _, Option<_>)| {
         let (column, digits) = match (decode(column)?, field.precision) {
             (Column::Text(merged), Some(_)) => {

@@ -10,8 +10,8 @@ use std::time::Duration;
 use phantom_api::{
     Batch, BatchId, BatchPage, BatchReport, Command, Edges, EdgesRequest, Error, ErrorKind, Estimate,
     EstimateRequest, Export, ExportRequest, FailedLoad, Grant, Graph, JobId, JobPage, JobReport, JobStatus,
-    Load, LoadRequest, LoadStatus, Manifest, Moment, Quota, QuotaChange, Result, Revocation, Rows,
-    RowsRequest, Service, Source, Status, Submission, Target, Token, async_trait,
+    Load, LoadRequest, LoadStatus, Manifest, Mention, Moment, Quota, QuotaChange, Result, Revocation, Rows,
+    RowsRequest, Service, Source, Status, Submission, Target, Token, Vertex, VertexRequest, async_trait,
 };
 use phantom_delegate::Task;
 use phantom_delegate::tasks::Survey;
@@ -38,6 +38,11 @@ impl Coordinator {
     /// What names the receipt of this call, if it is a try of a command.
     fn ticket(&self, subject: Subject, arguments: &impl Serialize) -> Option<Ticket> {
         self.command.as_ref().map(|command| Ticket::new(command, subject, arguments))
+    }
+
+    /// The same for the load with this `key`, of a snapshot of this `name`.
+    fn load_ticket(&self, key: &str, name: &str) -> Option<Ticket> {
+        self.ticket(Subject::Load, &key).map(|ticket| ticket.for_snapshot(name))
     }
 
     /// Whether this call is a try that quotes a leader's clock.
@@ -143,8 +148,7 @@ impl Coordinator {
             let LoadRequest { mirroring, user, .. } = &request.load;
             let source = leadership.peek(|view| load_roots::source(view, &request.load));
             let mirroring = mirroring.as_deref().map(str::parse).transpose().map_err(invalid)?;
-            let earlier =
-                leadership.peek(|view| view.tables.snapshots.named(&request.load.name).ok()?.origin.proof);
+            let earlier = leadership.peek(|view| snapshots::meant_by_load(view, &request.load)?.origin.proof);
             let pinned =
                 leadership.peek(|view| source::Pinned::of(interrupted::asked_for_by(view, request)?));
             let planned =
@@ -153,6 +157,11 @@ impl Coordinator {
                     Ok(planned) => planned.map_err(invalid)?,
                     Err(reason) => return Ok(Load::Loading { progress: 0.0, waiting: Some(reason) }),
                 };
+            let runs = leadership.peek(|view| crate::like::runs(view, &request.load));
+            let planned = match runs.is_empty() {
+                true => planned,
+                false => self.workers.blocking(move || planned.keeping(&runs)).await,
+            };
             let take = |cluster: &mut Cluster| {
                 load_roots::check_load(cluster.view(), &request.load, &planned)?;
                 let graph = cluster.take_load(request, planned, mirroring.unwrap_or_default())?;
@@ -160,7 +169,7 @@ impl Coordinator {
             };
             if let Some(status) = leadership.ask(take).await? {
                 // A repeat that has to wait is decided by a later try.
-                let is_due = |view: View| snapshots::is_repeat_due(view, &request.load.name);
+                let is_due = |view: View| snapshots::is_repeat_due(view, &request.load);
                 if !matches!(status, Load::Done { .. }) {
                     leadership.wait(patience, is_due).await;
                 }
@@ -173,7 +182,7 @@ impl Coordinator {
         let status = |view: View, _: &_| match snapshots::load_status(view, request)? {
             Some(status) => Ok(status),
             // It has followed another's load and has no receipt. Its next try is a repeat of the snapshot.
-            None if view.tables.snapshots.named(&request.load.name).is_ok() => {
+            None if snapshots::meant_by_load(view, &request.load).is_some() => {
                 Ok(Load::Loading { progress: 1.0, waiting: None })
             }
             None => Err(snapshots::removed_again(&request.load.name)),
@@ -269,7 +278,7 @@ impl Service for Coordinator {
     }
 
     async fn load(&self, request: LoadRequest, patience: Duration) -> Result<Load> {
-        let ticket = self.ticket(Subject::Load, &request.key);
+        let ticket = self.load_ticket(&request.key, &request.name);
         let request = source::Request { ticket: ticket.clone(), ..source::Request::new(request) };
         let outcome = self.follow_load(&request, patience).await;
         if let Err(refusal) = &outcome {
@@ -280,7 +289,7 @@ impl Service for Coordinator {
     }
 
     async fn ended_load(&self, request: &LoadRequest) -> Result<Option<Graph>> {
-        let Some(ticket) = self.ticket(Subject::Load, &request.key) else { return Ok(None) };
+        let Some(ticket) = self.load_ticket(&request.key, &request.name) else { return Ok(None) };
         self.ended(|view| snapshots::ended_load(view, request, &ticket)).await
     }
 
@@ -293,11 +302,18 @@ impl Service for Coordinator {
     }
 
     async fn note_refusal(&self, target: Target, refusal: &Error) -> Result<()> {
-        if !self.is_timed() || refusal.kind.is_passing() {
+        if self.command.is_none() || refusal.kind.is_passing() {
+            return Ok(());
+        }
+        if matches!(target, Target::Job(_)) {
+            // Its client takes that for the success of an earlier try to remove the job.
+            self.leadership()?.confirm_changes().await?;
+        }
+        if !self.is_timed() {
             return Ok(());
         }
         match target {
-            Target::Load(key) => self.settle(self.ticket(Subject::Load, &key), Err(refusal.clone())).await,
+            Target::Load(key, name) => self.settle(self.load_ticket(&key, &name), Err(refusal.clone())).await,
             Target::Export(key) => {
                 self.settle(self.ticket(Subject::Export, &key), Err(refusal.clone())).await
             }
@@ -317,7 +333,7 @@ impl Service for Coordinator {
         self.leadership()?.query(|view, _| Ok(view.tables.receipts.failed_loads(user, view.cx))).await
     }
 
-    async fn cancel_load(&self, name: &str, user: Option<&str>) -> Result<()> {
+    async fn cancel_load(&self, name: Mention<'_>, user: Option<&str>) -> Result<()> {
         self.change_once(Subject::Removal, |cluster| cluster.cancel_load(name, user)).await
     }
 
@@ -333,7 +349,7 @@ impl Service for Coordinator {
             .await
     }
 
-    async fn remove_graph(&self, name: &str, user: Option<&str>) -> Result<()> {
+    async fn remove_graph(&self, name: Mention<'_>, user: Option<&str>) -> Result<()> {
         self.change_once(Subject::Removal, |cluster| cluster.remove_graph(name, user)).await
     }
 
@@ -342,7 +358,9 @@ impl Service for Coordinator {
         let (nodes, graph) = self
             .leadership()?
             .query(|view, _| {
-                snapshots::sizing_of(view, request.graph.as_deref(), request.user.as_deref(), &used)
+                let loaded_by = request.loaded_by.as_deref();
+                let mention = request.graph.as_deref().map(|name| Mention { name, loaded_by });
+                snapshots::sizing_of(view, mention, request.user.as_deref(), &used)
             })
             .await?;
         let algorithms = self.algorithms;
@@ -475,15 +493,21 @@ impl Service for Coordinator {
         let (snapshot, routes, rights) = self
             .leadership()?
             .query_within(
-                |view, _| edges::locate(view, name, user, request.loaded_by.as_deref()),
+                |view, _| {
+                    edges::locate(view, Mention { name, loaded_by: request.loaded_by.as_deref() }, user)
+                },
                 |_| Scope::Snapshots,
             )
             .await?;
         let request =
             self.workers.blocking(move || edges::pick_of(request, snapshot, routes, &rights)).await?;
         let turn = request.query.snapshot.id.0;
-        let (count, encoded) = rows::ask_at(&self.nodes, &request.query.routes, turn, &request).await?;
-        self.workers.blocking(move || edges::describe(&request, count, &encoded)).await
+        let (found, encoded) = rows::ask_at(&self.nodes, &request.query.routes, turn, &request).await?;
+        self.workers.blocking(move || edges::describe(&request, found, &encoded)).await
+    }
+
+    async fn vertex(&self, name: &str, request: VertexRequest, user: Option<&str>) -> Result<Vertex> {
+        self.look_up(name, request, user).await
     }
 
     async fn export(&self, request: ExportRequest, patience: Duration) -> Result<Export> {
@@ -579,8 +603,16 @@ impl Service for Coordinator {
     }
 
     async fn grant(&self, grant: Grant, allows_unknown_columns: bool, roots: &[String]) -> Result<()> {
+        let paths =
+            self.leadership()?.peek(|view| load_roots::paths_closed_by(view, &grant)).unwrap_or_default();
+        let public = self.first_in_a_root(&paths, roots).await?;
         let give = |cluster: &mut Cluster| {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
+            // A load may have ended meanwhile.
+            let now = load_roots::paths_closed_by(cluster.view(), &grant)?;
+            if let Some(path) = public.or(now.difference(&paths).next()) {
+                return Err(load_roots::still_public(&grant, path));
+            }
             load_roots::check_grant(cluster.view(), &grant, roots)?;
             cluster.grant(grant.clone()).map(|()| String::new())
         };

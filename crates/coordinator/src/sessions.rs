@@ -9,11 +9,12 @@ use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
 use phantom_transport::{Network, Receiver, Sender};
-use tokio::sync::{Notify, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
 use crate::leader::Leadership;
+use crate::receiving::{receive, receive_long};
 
 /// A node that has no leader calls every coordinator several times in this time.
 const CALL_MEMORY: Duration = Duration::from_secs(3);
@@ -105,41 +106,6 @@ pub async fn serve(
         () = vouch => {}
     }
     leadership.act(|cluster| cluster.goodbye(session));
-}
-
-/// The next report, unless its sender falls silent. While one is arriving, `on_progress` is called about once in each `interval`.
-async fn receive(
-    reports: &mut Receiver<Report>,
-    silence: Silence,
-    interval: Duration,
-    on_progress: impl Fn(),
-) -> Option<Report> {
-    let mut noted_at = Instant::now();
-    let patience = || {
-        if noted_at.elapsed() >= interval {
-            noted_at = Instant::now();
-            on_progress();
-        }
-        silence.elapse()
-    };
-    reports.receive_unless(patience).await.ok()?.ok()
-}
-
-/// The next report of a node that waits for the answer, and is sent heartbeats for as long as the report is arriving.
-pub async fn receive_long(
-    reports: &mut Receiver<Report>,
-    orders: &mut Sender<Order>,
-    silence: Silence,
-) -> Option<Report> {
-    let progress = Notify::new();
-    let tell = async {
-        progress.notified().await;
-        while orders.send(&Order::Heartbeat).await.is_ok() {
-            progress.notified().await;
-        }
-    };
-    let report = receive(reports, silence, heartbeat(silence.0), || progress.notify_one());
-    tokio::select! { biased; report = report => report, () = tell => None }
 }
 
 /// Keeps a session with whoever leads, so that the cluster's status shows this standby as up and the leader learns

@@ -12,7 +12,7 @@ use phantom_ingest::Source;
 use phantom_layout::{Census, Fullest, Mirroring};
 use phantom_protocol::ShardSize;
 use phantom_protocol::memory::{FILTER_WINDOW, PROCESS, SHARDS_FOR_ONE_AT_ONCE, Shares};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::admission::{rehearse, shorten};
 use crate::tables::records::SnapshotRecord;
@@ -33,6 +33,12 @@ const SAVED_EDGE: u64 = 6;
 
 /// What else a load on several nodes holds at its peak for each such edge. Fitted to the runs in `journal/estimate.md`.
 const PASSING_EDGE: u64 = 3;
+
+/// And for each vertex that those edges name. On many nodes that is nearly one for each end.
+const SAVED_GHOST: u64 = 8;
+/// What a load keeps beside those for a later attempt: an edge that has reached its block, and the final number of a ghost.
+const HELD_EDGE: u64 = 5;
+const LOCATED_GHOST: u64 = 4;
 
 /// The memory that a load must have for each vertex of a node, if its table of keys has just grown.
 const LOADED_VERTEX: u64 = 112;
@@ -113,7 +119,10 @@ impl Stored {
         let at_once = self.vertices.len().div_ceil(nodes).div_ceil(SHARDS_FOR_ONE_AT_ONCE) as u64;
         let ids = if may_read_ids { self.id_bytes } else { 0 };
         let properties = if algorithms.reads_columns(job) { self.most_properties_at_once() } else { 0 };
-        2 * (ids + properties) * at_once
+        // A result that is not keyed by vertex has ids in its rows, so those of all the node's shards are held.
+        let held =
+            if algorithms.is_by_vertex(&job.algorithm) { 0 } else { self.vertices.len().div_ceil(nodes) };
+        2 * (ids + properties) * at_once + self.id_bytes * held as u64
     }
 
     /// What one of so many nodes needs beyond its slack to locate its blobs. Each shard has two copies.
@@ -199,6 +208,13 @@ pub(crate) fn roomy_for_load(source: &Source, nodes: usize) -> u64 {
     ample_for_load(source, nodes) / 4
 }
 
+/// The job in a line of a batch, if its costs can be asked for.
+pub(crate) fn checked_job(line: &Value, algorithms: Registry) -> Result<Job> {
+    let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
+    let job = phantom_format::jobs::parse_job(line).and_then(check);
+    job.map_err(|reason| ErrorKind::Invalid.because(shorten(format!("job {}: {reason}", line["name"]))))
+}
+
 /// Predicts a node's peak memory from counts alone.
 pub fn estimate(request: EstimateRequest, algorithms: Registry) -> Result<Estimate> {
     estimate_on(request, None, 0, algorithms)
@@ -241,9 +257,7 @@ pub(crate) fn estimate_on(
     let mut reserved = 0;
     let mut most_reserved = 0;
     for line in &jobs {
-        let check = |job| rehearse(&job, algorithms).and_then(|()| algorithms.check(&job)).map(|()| job);
-        let job = phantom_format::jobs::parse_job(line).and_then(check);
-        let mut job = job.map_err(|reason| invalid(format!("job {}: {reason}", line["name"])))?;
+        let mut job = checked_job(line, algorithms)?;
         if let Some(snapshot) = &snapshot {
             snapshot.fit(&mut job, algorithms);
         }
@@ -261,7 +275,10 @@ pub(crate) fn estimate_on(
     let state_bytes = (reserved as f64 * TOUCHED) as u64;
     let buffer_bytes = if nodes > 1 { (Shares::of(None).buffers / 2).min(census.bytes / 4) } else { 0 };
     let moving = if graph.by_community { MOVED_VERTEX * census.vertices + MOVED_ROWS } else { 0 };
-    let saved = if nodes > 1 { (SAVED_EDGE + PASSING_EDGE) * graph.edges / nodes as u64 } else { 0 };
+    let read = graph.edges / nodes as u64;
+    let ghosts = graph.vertices as f64 * -(-2.0 * read as f64 / graph.vertices.max(1) as f64).exp_m1();
+    let of_edges = (SAVED_EDGE + PASSING_EDGE + HELD_EDGE) * read;
+    let saved = if nodes > 1 { of_edges + (SAVED_GHOST + LOCATED_GHOST) * ghosts as u64 } else { 0 };
     // Rows with columns are held by their reader and by their block, and are on disk before the layout is built.
     let row_bytes = SAVED_EDGE + 8 * graph.edge_columns.len() as u64;
     let rows = if graph.edge_columns.is_empty() { 0 } else { row_bytes * graph.rows / nodes as u64 };

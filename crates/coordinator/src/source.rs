@@ -65,6 +65,11 @@ impl Planned {
         let asked = Asked { proof, ..asked };
         Self { source: Arc::new(source), fingerprint, former_fingerprint, asked, identities, origins }
     }
+
+    /// The same, with origins that keep the bounds of these `earlier` ones. It takes time in proportion to the files.
+    pub fn keeping(self, earlier: &[(phantom_tables::Run, Identity)]) -> Self {
+        Self { origins: self.source.origins_like(earlier).into(), ..self }
+    }
 }
 
 /// Surveys any files in this process.
@@ -174,6 +179,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         ids: vec![(table.src, table.src_prefix), (table.dst, table.dst_prefix)],
         edge_type: table.edge_type,
         filter: table.filter,
+        ..SpecTable::default()
     });
     let vertex_tables = vertex_tables.into_iter().map(|table| SpecTable {
         paths: table.path,

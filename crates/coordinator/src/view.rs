@@ -43,7 +43,7 @@ impl<'a> View<'a> {
         ticket.map_or(Ok(()), |ticket| self.tables.receipts.check_is_new(ticket, self.cx))
     }
 
-    /// The passes that have an attempt which is not stalled, each with that attempt.
+    /// The passes that have an attempt, each with that attempt.
     pub fn running_passes(self) -> impl Iterator<Item = (&'a Pass, &'a Attempt)> + Clone {
         self.runs.attempts().filter_map(move |attempt| Some((&self.passes[attempt.pass()?.0], attempt)))
     }
@@ -53,7 +53,7 @@ impl<'a> View<'a> {
         self.running_passes().filter(|(_, attempt)| attempt.is_computing())
     }
 
-    /// The passes that were interrupted, and have no attempt but perhaps a stalled one.
+    /// The passes that were interrupted, and have no attempt.
     pub fn waiting_passes(self) -> impl Iterator<Item = &'a Pass> {
         self.passes.iter().filter(move |pass| self.runs.attempt_at(&Work::Pass(pass.record.id)).is_none())
     }

@@ -5,12 +5,13 @@ use std::fs;
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
+use percent_encoding::percent_decode_str;
 use phantom_runtime::mounts::{LazyRoots, MountTable};
-use phantom_store::{Cause, Error};
+use phantom_store::{Cause, Cloud, Error};
 use phantom_tables::{fixed_part, split_version};
 use serde::{Deserialize, Serialize};
 
-/// The folders and `s3://` prefixes that the operator has opened to users. By default there are none.
+/// The folders and the prefixes in object stores that the operator has opened to users. By default there are none.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Roots(pub Vec<String>);
 
@@ -22,7 +23,7 @@ impl Roots {
     pub(crate) fn admit_all(&self, paths: &[String]) -> Result<(), Error> {
         let mut folders = BTreeSet::new();
         let roots = LazyRoots::existing(&self.0);
-        let mut is_admitted = |path: &str| match path.starts_with("s3://") {
+        let mut is_admitted = |path: &str| match Cloud::of(path).is_some() {
             true => self.holds_object(path),
             false => Self::admits_on_disk(path, &roots, &mut folders),
         };
@@ -66,8 +67,11 @@ impl Roots {
         if self.0.is_empty() { "none".to_owned() } else { self.0.join(", ") }
     }
 
+    /// A `%` is part of the key, as in a partition's name. But a proxy before the store may decode it once more, so the
+    /// path must not climb out even then.
     fn holds_object(&self, url: &str) -> bool {
-        !url.contains(['%', '\\']) && self.holds_spelling(url)
+        let climbs = percent_decode_str(url).decode_utf8_lossy().split(['/', '\\']).any(|name| name == "..");
+        !climbs && !url.contains('\\') && self.holds_spelling(url)
     }
 
     /// Links can lead to one folder in exponentially many ways, so those that have been `admitted` are not read again.
@@ -100,7 +104,7 @@ impl Roots {
 pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Option<(String, Option<String>)> {
     spelling(path).and_then(|spelled| match roots {
         None => Some((spelled, None)),
-        Some(roots) if path.starts_with("s3://") && !roots.holds_object(path) => None,
+        Some(roots) if Cloud::of(path).is_some() && !roots.holds_object(path) => None,
         Some(roots) => {
             let roots =
                 LazyRoots::new(&roots.0, &MountTable::read(), |root| spelling(root).map(PathBuf::from));
@@ -111,7 +115,7 @@ pub(crate) fn destination(path: &str, roots: Option<&Roots>) -> Option<(String, 
 }
 
 fn spelling(path: &str) -> Option<String> {
-    match path.starts_with("s3://") {
+    match Cloud::of(path).is_some() {
         true => Some(path.trim_end_matches('/').to_owned()),
         false => resolve_new(Path::new(path))?.to_str().map(str::to_owned),
     }
@@ -204,6 +208,25 @@ mod tests {
             ["s3://bucket/graphs-2", "s3://bucket/graphs/../x", "s3://bucket/graphs/%2e%2e/x", "s3://b"]
         {
             assert!(roots.admit(url).is_err(), "{url}");
+        }
+    }
+
+    #[test]
+    fn a_key_may_have_escapes_that_lead_nowhere_else() {
+        let roots = Roots(vec!["s3://bucket/graphs".into(), "s3://bucket/50%25".into()]);
+        for (key, is_within) in [
+            ("graphs/hour=10%3A00", true),
+            ("graphs/100%", true),
+            ("graphs/to=a%2Fb%5Cc", true),
+            ("50%25/edges", true),
+            ("graphs/.%2E%2Fx", false),
+            ("graphs/..%5cx", false),
+            ("graphs%2Fx", false),
+            ("%67raphs/x", false),
+        ] {
+            let url = format!("s3://bucket/{key}");
+            assert_eq!(roots.admit(&url).is_ok(), is_within, "{url}");
+            assert_eq!(destination(&url, Some(&roots)).is_some(), is_within, "{url}");
         }
     }
 }

@@ -33,6 +33,11 @@ const ZEROED_TOGETHER: usize = 1 << 19;
 pub(crate) struct Pool(Arc<Mutex<Vec<Pages<u8>>>>);
 
 impl Pool {
+    /// Frees what it holds, for memory that is about to be taken in another way.
+    pub fn empty(&self) {
+        self.0.lock().clear();
+    }
+
     fn take(&self, bytes: usize) -> Option<Pages<u8>> {
         let mut free = self.0.lock();
         let position = free.iter().position(|pages| pages.len() == bytes);

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use phantom_bsp::Driver;
 pub(crate) use phantom_bsp::Traffic;
+use phantom_bsp::{Costs, Driver};
 use phantom_format::pass::{PassReport, Step};
 use phantom_transport::{Broken, Exchange};
 use tokio::time::Instant;
@@ -41,6 +41,8 @@ pub(crate) struct Channel {
     pub report: PassReport,
     /// How long this node waited at the barrier of the last superstep.
     pub last_wait: Duration,
+    /// Whether some batches of the next barrier may have been sent or received already.
+    is_ahead: bool,
     began: Instant,
     step_began: Instant,
 }
@@ -48,7 +50,14 @@ pub(crate) struct Channel {
 impl Channel {
     pub fn new(driver: Option<Driver>) -> Self {
         let now = Instant::now();
-        Self { driver, report: PassReport::default(), last_wait: Duration::ZERO, began: now, step_began: now }
+        Self {
+            driver,
+            report: PassReport::default(),
+            last_wait: Duration::ZERO,
+            is_ahead: false,
+            began: now,
+            step_began: now,
+        }
     }
 
     /// Merges values, item by item, across the cluster. It takes a barrier for each 32 KiB of them.
@@ -66,11 +75,24 @@ impl Channel {
         traffic: &impl Traffic,
         values: &[M],
     ) -> Result<Vec<M>, Broken> {
+        assert!(!self.is_ahead, "a superstep that was begun ahead is the next to end");
         // A pass is stopped at an await, and one with no peer to wait for would never reach any.
         tokio::task::yield_now().await;
         let values = bytemuck::cast_slice(values).to_vec();
         let total = self.driver().superstep(traffic, values, merge_bytes::<M>).await?;
         Ok(bytemuck::pod_collect_to_vec(&total))
+    }
+
+    /// Lets the caller begin the traffic of the next barrier, if there is any other node. Every node must do so.
+    pub fn begin_ahead(&mut self) -> Option<Exchange> {
+        self.is_ahead = true;
+        Some(self.driver().exchange().clone()).filter(|exchange| exchange.size() > 1)
+    }
+
+    /// Must come before that barrier, with the bytes that have been received for it.
+    pub fn end_ahead(&mut self, received_bytes: usize) {
+        self.is_ahead = false;
+        self.driver().count(Costs { received_bytes: received_bytes as u64, ..Costs::default() });
     }
 
     fn driver(&mut self) -> &mut Driver {

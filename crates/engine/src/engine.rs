@@ -124,10 +124,20 @@ impl Engine {
         Ok(Some(recalled[0].value))
     }
 
+    /// What its containers take at present.
+    pub fn state_bytes(&self) -> u64 {
+        (self.containers.size() + self.confinement.size()) as u64
+    }
+
     /// What this node brings to the barrier of a superstep.
     pub fn tally<M: Merge>(&mut self, value: M) -> Tally<M> {
         let reluctance = self.checkpoints.reluctance(self.channel.report.state_bytes);
         Tally { value, withdrawn: self.checkpoints.withdrawn(), reluctance }
+    }
+
+    /// Whether a superstep's barrier has withdrawn a job that is open.
+    pub fn closes_jobs<M: Merge>(&self, total: &Tally<M>) -> bool {
+        total.withdrawn & !self.closed_jobs != 0
     }
 
     /// Ends a superstep that was not replayed, and gives its merged value.
@@ -135,13 +145,12 @@ impl Engine {
         self.checkpoints.agreed = total.reluctance;
         self.closed_jobs |= total.withdrawn;
         self.channel.end_superstep();
-        let report = &mut self.channel.report;
+        let report = &self.channel.report;
         // Measuring visits every container, which would take longer than the supersteps of a deep search.
         if report.supersteps < 64 || report.supersteps.is_multiple_of(64) {
-            let state_bytes = self.containers.size() + self.confinement.size();
-            report.state_bytes = report.state_bytes.max(state_bytes as u64);
+            self.channel.report.state_bytes = report.state_bytes.max(self.state_bytes());
         }
-        self.checkpoints.report_progress(report.supersteps);
+        self.checkpoints.report_progress(self.channel.report.supersteps);
         self.checkpoints.record(&[Tally { reluctance: Reluctance::NONE, ..total }]);
         total.value
     }

@@ -28,6 +28,8 @@ pub struct Cost {
     pub proxy_bits: u64,
     /// For each message slot of one side.
     pub slot_bits: u64,
+    /// How many of the bits for each master it can do without, so that the slots have them.
+    pub yielded_bits: u64,
     /// For each mirror of either side, and each phantom that leaves. Over all nodes, that is once for each message slot.
     pub owned_slot_bits: u64,
     /// For each merging mirror, and each slot that ends here, if [slots remember](slots_remember) their values.
@@ -69,6 +71,7 @@ impl Cost {
         mirror_bits: 0,
         proxy_bits: 0,
         slot_bits: 0,
+        yielded_bits: 0,
         owned_slot_bits: 0,
         remembered_bits: 0,
         trend_bits: 0,
@@ -93,7 +96,7 @@ impl Cost {
 
     /// What the larger of two needs, which are never held together.
     pub fn max(self, other: Self) -> Self {
-        self.combine(other, u64::max)
+        Self { yielded_bits: self.yielded_bits.min(other.yielded_bits), ..self.combine(other, u64::max) }
     }
 
     /// Its bytes on a node.
@@ -108,7 +111,7 @@ impl Cost {
             + census.edge_ends * 8 * self.cut_end_bytes * u64::from(census.slots > 0)
             + mirrors * self.mirror_bits
             + census.mirrors * self.proxy_bits
-            + census.slots * self.slot_bits
+            + (census.slots * self.slot_bits).saturating_sub(census.vertices * self.yielded_bits)
             + (census.mirrors + census.phantoms) * self.owned_slot_bits
             + census.edges * self.edge_bits
             + arriving;

@@ -9,12 +9,13 @@ use phantom_layout::Address;
 use crate::bits::Bits;
 use crate::engine::Engine;
 use crate::error::Result;
+use crate::graph::Members;
 use crate::merge::Or;
 use crate::post::{Letter, Post};
 use crate::state::Field;
 use crate::vertex::Vertex;
 
-/// Keys are dealt to so many lists on each node, which are sorted side by side.
+/// Keys are dealt to so many lists on each node, which are searched side by side.
 const LISTS: usize = 64;
 
 /// If every group is one vertex: an offer as it is sent and as it has come, each in a list that has doubled, and its shard's
@@ -22,7 +23,7 @@ const LISTS: usize = 64;
 pub(crate) const SCRATCH_BYTES: usize = 3 * size_of::<Letter<Offer>>() + 2 * size_of::<u32>();
 
 /// The smallest id that has a key in one shard.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
+#[derive(Clone, Copy, Pod, Zeroable)]
 #[repr(C)]
 struct Offer {
     key: [u64; 2],
@@ -44,20 +45,24 @@ pub(crate) async fn group(
     let numbering = &context.layout.numbering;
     let here = numbering.rank() as u32;
     let by_shard = engine.for_each_shard(|shard| {
-        let mut members = Vec::from_iter(shard.members(set).map(|v| (key(v), v.key(), v.master as u32)));
-        members.sort_unstable_by_key(|&(key, ..)| key);
+        let members = Members::of(shard, set);
+        let indices = members.indices();
+        let keys = Vec::from_iter(indices.iter().map(|&index| key(members.at(index))));
+        let least = least_of_groups(keys.len(), |at| (keys[at], members.key_at(indices[at])));
         let mut offers = vec![Vec::new(); LISTS];
         // Each master whose group has a smaller id in this shard, and the master of the smallest.
         let mut followers = Vec::new();
-        for group in members.chunk_by(|a, b| a.0 == b.0) {
-            let &(key, id, slot) = group.iter().min_by_key(|&&(_, id, _)| id).expect("no group is empty");
-            let hash = mix(mix(key[0]) ^ key[1]);
+        let master = |at: usize| members.at(indices[at]).master as u32;
+        for (at, (&key, least)) in keys.iter().zip(least).enumerate() {
+            if least as usize != at {
+                followers.push((master(at), master(least as usize)));
+                continue;
+            }
+            let hash = hash_of(key);
             let peer = (((hash >> 32) * numbering.nodes() as u64) >> 32) as u32;
-            let value = Offer { key, id, address: numbering.address(slot as usize) };
-            offers[hash as usize % LISTS].push(Letter { peer, slot, value });
-            followers.extend(
-                group.iter().map(|&(.., master)| (master, slot)).filter(|&(master, _)| master != slot),
-            );
+            let value =
+                Offer { key, id: members.key_at(indices[at]), address: members.at(indices[at]).address() };
+            offers[hash as usize % LISTS].push(Letter { peer, slot: master(at), value });
         }
         (offers, followers)
     });
@@ -73,16 +78,18 @@ pub(crate) async fn group(
     let post = Post::new(others);
     engine.channel.exchange::<Or<u8>>(&post, &[]).await?;
     let replies = context.workers.map(post.into_arrived().into_iter().zip(own), |(mut offers, own)| {
-        offers.extend(own);
-        offers.sort_unstable_by_key(|offer| offer.value);
-        let groups = offers.chunk_by(|a, b| a.value.key == b.value.key);
-        let replies = groups.flat_map(|group| {
-            group.iter().map(|offer| Letter {
-                peer: offer.peer,
-                slot: offer.slot,
-                value: group[0].value.address,
-            })
-        });
+        if offers.is_empty() {
+            offers = own
+        } else {
+            offers.extend(own)
+        }
+        let least = least_of_groups(offers.len(), |at| (offers[at].value.key, offers[at].value.id));
+        let reply = |(&Letter { peer, slot, .. }, least): (_, u32)| Letter {
+            peer,
+            slot,
+            value: offers[least as usize].value.address,
+        };
+        let replies = offers.iter().zip(least).map(reply);
         address(replies.collect(), here)
     });
 
@@ -108,12 +115,50 @@ pub(crate) async fn group(
 
 /// Parts some letters into those for this node, and the others in the order in which they are sent.
 fn address<T>(mut letters: Vec<Letter<T>>, here: u32) -> (Vec<Letter<T>>, Vec<Letter<T>>) {
+    if letters.iter().all(|letter| letter.peer == here) {
+        return (letters, Vec::new());
+    }
     let own = letters.extract_if(.., |letter| letter.peer == here).collect();
     letters.sort_unstable_by_key(|letter| (letter.peer, letter.slot));
     letters.shrink_to_fit();
     (own, letters)
 }
 
+/// For each of so many items, the position of the one with the least id among those that have its key. `item` gives those two.
+pub fn least_of_groups(items: usize, item: impl Fn(usize) -> ([u64; 2], i64)) -> Vec<u32> {
+    const EMPTY: u32 = u32::MAX;
+    // The groups' numbers, by linear probing. Few groups touch little of it.
+    let mut table = vec![EMPTY; (2 * items).next_power_of_two()];
+    // Each group's key, its least id so far, and that one's position.
+    let mut groups: Vec<([u64; 2], i64, u32)> = Vec::new();
+    let group_of = |at: usize| {
+        let (key, id) = item(at);
+        // The keys of one list have the same lowest bits.
+        let mut place = (hash_of(key) as usize / LISTS) & (table.len() - 1);
+        while groups.get(table[place] as usize).is_some_and(|group| group.0 != key) {
+            place = (place + 1) & (table.len() - 1);
+        }
+        match groups.get_mut(table[place] as usize) {
+            Some(group) if id < group.1 => *group = (key, id, at as u32),
+            Some(_) => {}
+            None => {
+                table[place] = groups.len() as u32;
+                groups.push((key, id, at as u32));
+            }
+        }
+        table[place]
+    };
+    let mut least = Vec::from_iter((0..items).map(group_of));
+    least.iter_mut().for_each(|it| *it = groups[*it as usize].2);
+    least
+}
+
+#[inline]
+fn hash_of(key: [u64; 2]) -> u64 {
+    mix(key[0] ^ key[1].wrapping_mul(0x9e37_79b9_7f4a_7c15).rotate_left(32))
+}
+
+#[inline]
 fn mix(word: u64) -> u64 {
     let stir = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let stirred = stir(stir(word));

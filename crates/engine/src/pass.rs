@@ -108,6 +108,9 @@ pub trait Keeper: Send + Sync {
     /// Tells what share of its work the program has done, if it knows that.
     fn share_done(&self, _share: f64) {}
 
+    /// Tells that the pass takes at most so many bytes on any node from now on, which are fewer than before.
+    fn needs(&self, _bytes: u64) {}
+
     /// A bit for each job whose answer is no longer wanted. The nodes need not learn of it at the same time.
     fn withdrawn(&self) -> u64;
 

@@ -33,7 +33,7 @@ pub fn rehearse<T>(
     let sources = has_sources.then(Arc::default);
     let job = JobGraph { sources, ..JobGraph::on(Selection(subgraph)) };
     let budget = Budget { width: 1, narrowing: Narrowing::NONE, bytes: 0, census: Census::default() };
-    let mut graph = Graph::new(engine, vec![job], None, budget, 0);
+    let mut graph = Graph::new(engine, vec![job], None, budget, Default::default());
     let has_ended = matches!(program(&mut graph).now_or_never(), Some(Ok(_)));
     let needs = graph.meter.peak();
     if has_ended { needs } else { needs.max(Needs { row_bytes: WIDEST_ROW, ..Needs::default() }) }

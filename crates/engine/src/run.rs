@@ -14,6 +14,7 @@ use crate::confinement::Subgraph;
 use crate::edge::EdgeInput;
 use crate::engine::Engine;
 use crate::error::{Error, Result, Stop};
+use crate::footprint::Footprint;
 use crate::graph::{Graph, Readings};
 use crate::merge::{Max, Or};
 use crate::pass::{Budget, Keeper, Pass};
@@ -34,7 +35,7 @@ pub struct Selection(pub(crate) Subgraph);
 pub struct JobGraph {
     /// Its vertices.
     pub selection: Selection,
-    /// Its distinct sources in ascending order, all in its graph, if it names any.
+    /// Its distinct sources in the order of its list, all in its graph, if it names any.
     pub sources: Option<Arc<[Address]>>,
     /// Its sources if a filter has picked them, all in its graph. They may be too many for any node to list.
     pub source_set: Option<Selection>,
@@ -154,7 +155,7 @@ impl Runner {
         Ok(self.engine.channel.reduce(&codes).await?.into_iter().map(decode).collect())
     }
 
-    /// Runs the program, which hands each job's answer to the keeper. `reserved` is the part of the budget that the
+    /// Runs the program, which hands each job's answer to the keeper. `footprint` is the part of the budget that the
     /// program is known to need. Tells what the pass cost this node.
     ///
     /// # Panics
@@ -163,9 +164,9 @@ impl Runner {
         self,
         program: &Program,
         jobs: Vec<JobGraph>,
-        reserved: u64,
+        footprint: Footprint,
     ) -> Result<PassReport, Stop> {
-        let mut graph = self.into_graph(jobs, reserved);
+        let mut graph = self.into_graph(jobs, footprint);
         graph.report_failures().await;
         let ending = match graph.open_jobs() {
             0 => Ok(()),
@@ -185,8 +186,7 @@ impl Runner {
         Ok(graph.engine.channel.cost())
     }
 
-    pub(crate) fn into_graph(self, jobs: Vec<JobGraph>, reserved: u64) -> Graph {
-        let spare_bytes = self.budget.bytes.saturating_sub(reserved);
-        Graph::new(self.engine, jobs, Some(self.keeper), self.budget, spare_bytes)
+    pub(crate) fn into_graph(self, jobs: Vec<JobGraph>, footprint: Footprint) -> Graph {
+        Graph::new(self.engine, jobs, Some(self.keeper), self.budget, footprint)
     }
 }

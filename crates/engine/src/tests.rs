@@ -105,7 +105,7 @@ async fn run(
     let saved = Arc::new(Saved { resume, ..Saved::default() });
     let mut runner = ring(cadence, &saved).await?;
     let jobs = whole_graph(&mut runner);
-    runner.run(program, jobs, 0).await?;
+    runner.run(program, jobs, Default::default()).await?;
     let answer = saved.answers.lock().remove(0).unwrap();
     Ok((answer, saved.checkpoints.lock().clone()))
 }
@@ -326,7 +326,7 @@ async fn containers(graph: &mut Graph, is_empty: bool) -> Result<Vec<Touch>> {
 async fn plain_graph() -> Graph {
     let mut runner = ring(Cadence::Adaptive, &Arc::default()).await.unwrap();
     let jobs = whole_graph(&mut runner);
-    runner.into_graph(jobs, 0)
+    runner.into_graph(jobs, Default::default())
 }
 
 #[tokio::test]

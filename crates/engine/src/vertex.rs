@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_layout::{Address, Degree, Layout};
+use phantom_layout::{Address, Census, Degree, Layout};
 use phantom_runtime::Workers;
 
 use crate::bits::Bits;
@@ -47,6 +47,18 @@ impl Context {
     #[inline]
     pub fn masters(&self) -> usize {
         self.layout.numbering.masters()
+    }
+
+    /// Those counts of this node's census that take no time to find.
+    pub fn census(&self) -> Census {
+        let [out, into] = &self.layout.sides;
+        Census {
+            vertices: self.masters() as u64,
+            edges: out.neighbours.len() as u64,
+            mirrors: (self.layout.proxies() - self.masters()) as u64,
+            slots: out.slots().max(into.slots()) as u64,
+            ..Census::default()
+        }
     }
 
     /// A new set of masters, empty.

@@ -5,12 +5,16 @@
 //! filter = FILTER "(" WHERE expression ")"
 //! ```
 //!
+//! In a job that has frames, each call goes on with `OVER` and the name of one. It may then also be of `LAST`, and columns may
+//! stand outside the calls.
+//!
 //! The calls are cut out of the text, and whoever aggregates them needs to know nothing of the rest. That is an ordinary
 //! expression, with a column in place of each call. A `FILTER` becomes a `CASE` around the argument.
 
 use phantom_format::columns::Field;
 use phantom_format::jobs::{Cell, Function, Numbers};
 
+use crate::aggregates::FUNCTIONS;
 use crate::bind::bind;
 use crate::cells;
 use crate::error::Error;
@@ -20,16 +24,6 @@ use crate::formula::Formula;
 use crate::operand::Operand;
 use crate::parse::parse;
 use crate::tokens::{Token, Tokens};
-
-const FUNCTIONS: [(&str, Function); 7] = [
-    ("count", Function::Count),
-    ("sum", Function::Sum),
-    ("avg", Function::Average),
-    ("min", Function::Least),
-    ("max", Function::Greatest),
-    ("stddev", Function::Deviation),
-    ("stddev_samp", Function::Deviation),
-];
 
 const NEEDS_A_CALL: &str = "count(*), or count, sum, avg, min, max or stddev of an expression";
 
@@ -46,13 +40,17 @@ pub struct Call {
     pub function: Function,
     /// An expression that is NULL in the rows that its `FILTER` leaves out. It is empty for a plain `count(*)`.
     pub argument: String,
+    /// The name after its `OVER`.
+    pub frame: Option<String>,
+    /// Whether it is of only the latest rows in which its argument is not NULL.
+    pub is_of_latest: bool,
 }
 
 /// A parsed value, which knows nothing of any table.
 pub struct Calculation {
     /// Each with the name of the column that stands for it.
-    calls: Vec<(Call, String)>,
-    rest: Expression,
+    pub(crate) calls: Vec<(Call, String)>,
+    pub(crate) rest: Expression,
 }
 
 impl Calculation {
@@ -61,6 +59,15 @@ impl Calculation {
 
     /// Parses all of a value but the arguments of its calls.
     pub fn parse(text: &str) -> Result<Self, Error> {
+        Self::cut(text, false)
+    }
+
+    /// The same in a job that has frames. No scheduler parses those, so they may be of any length.
+    pub(crate) fn parse_over_frames(text: &str) -> Result<Self, Error> {
+        Self::cut(text, true)
+    }
+
+    fn cut(text: &str, has_frames: bool) -> Result<Self, Error> {
         let mut calls = Vec::new();
         // The text before each call, and then that after the last.
         let mut between = Vec::new();
@@ -70,10 +77,10 @@ impl Calculation {
         let mut tokens = Tokens::new(text)?;
         loop {
             let start = tokens.rest();
-            if before(text, start).len() - in_calls > LONGEST_REST {
+            if !has_frames && before(text, start).len() - in_calls > LONGEST_REST {
                 return Err(Error(format!("it has more than {LONGEST_REST} bytes outside its aggregates")));
             }
-            let Some(function) = function_at(&tokens)? else {
+            let Some(function) = function_at(&tokens, has_frames)? else {
                 match tokens.advance()? {
                     Token::End => break,
                     _ => continue,
@@ -82,7 +89,7 @@ impl Calculation {
             if calls.len() == Self::MOST_CALLS {
                 return Err(Error(format!("it has more than {} aggregates", Self::MOST_CALLS)));
             }
-            let call = read_call(function, &mut tokens)?;
+            let call = read_call(function, &mut tokens, has_frames)?;
             between.push(before(uncopied, start));
             uncopied = tokens.rest();
             let whole = before(start, uncopied);
@@ -91,7 +98,7 @@ impl Calculation {
             // Messages show the name of its column, but not the NULs that tell it from any other.
             calls.push((call, format!("{:.60}{}", whole.trim_end(), "\0".repeat(1 + calls.len()))));
         }
-        if calls.is_empty() {
+        if calls.is_empty() && !has_frames {
             return Err(Error(format!("it must be {NEEDS_A_CALL}, or be computed from those")));
         }
         let parse_rest = |width: fn(&str) -> usize| {
@@ -106,7 +113,8 @@ impl Calculation {
         let rest = parse_rest(|_| 0)
             .map_err(|error| parse_rest(|call| call.chars().count()).err().unwrap_or(error))?;
         let call_named = |name: &str| calls.get(name.strip_prefix('\0')?.parse::<usize>().ok()?);
-        if let Some(name) = rest.columns().into_iter().find(|name| call_named(name).is_none()) {
+        if let Some(name) = rest.columns().into_iter().find(|name| !has_frames && call_named(name).is_none())
+        {
             return Err(Error(format!("`{name:.200}` must be inside an aggregate: {NEEDS_A_CALL}")));
         }
         let rest = rest.replacing(&|name| call_named(name).map(|(_, name)| Operand::Column(name.clone())));
@@ -118,18 +126,23 @@ impl Calculation {
         self.calls.iter().map(|(call, _)| call)
     }
 
+    /// The fields of the columns that stand for its calls, if those have these types.
+    pub(crate) fn fields_of_calls(&self, types: &[Numbers]) -> impl Iterator<Item = Field> {
+        self.calls.iter().zip(types).flat_map(|((_, name), &numbers)| {
+            cells::type_of(numbers)
+                .fields(name)
+                .map(move |field| Field { precision: numbers.precision(), ..field })
+        })
+    }
+
     /// Its type and its value in some rows, given those of each of its calls. An overflow is a value like any other.
     pub fn evaluate(&self, mut calls: Vec<(Numbers, Vec<Cell>)>) -> Result<(Numbers, Vec<Cell>), Error> {
         if matches!(self.rest, Expression::Operand(_)) {
             return Ok(calls.remove(0));
         }
         let names = || self.calls.iter().map(|(_, name)| name.as_str());
-        let fields_of = |(name, &(numbers, _)): (&str, &(Numbers, _))| {
-            cells::type_of(numbers)
-                .fields(name)
-                .map(move |field| Field { precision: numbers.precision(), ..field })
-        };
-        let fields = Vec::from_iter(names().zip(&calls).flat_map(fields_of));
+        let types = Vec::from_iter(calls.iter().map(|&(numbers, _)| numbers));
+        let fields = Vec::from_iter(self.fields_of_calls(&types));
         let formula = Formula::bind(&self.rest, &fields, bind)?;
         let numbers = cells::numbers_of(formula.of_type, &self.rest, &fields)
             .ok_or_else(|| Error("it gives text, and a value is a number, a boolean or a time".into()))?;
@@ -149,18 +162,13 @@ impl Calculation {
     }
 }
 
-/// Whether a function is an aggregate one.
-pub fn is_aggregate(name: &str) -> bool {
-    FUNCTIONS.iter().any(|(known, _)| known.eq_ignore_ascii_case(name))
-}
-
 /// What a `text` has before its `end`.
 fn before<'a>(text: &'a str, end: &str) -> &'a str {
     &text[..text.len() - end.len()]
 }
 
 /// The aggregate function whose call begins here, if one does.
-fn function_at(tokens: &Tokens) -> Result<Option<Function>, Error> {
+fn function_at(tokens: &Tokens, has_frames: bool) -> Result<Option<Function>, Error> {
     let function = FUNCTIONS.into_iter().find(|(name, _)| tokens.is(name));
     if function.is_none() && !tokens.is("last") {
         return Ok(None);
@@ -170,13 +178,15 @@ fn function_at(tokens: &Tokens) -> Result<Option<Function>, Error> {
     match function {
         _ if !ahead.is("(") => Ok(None),
         Some((_, function)) => Ok(Some(function)),
+        None if has_frames => Ok(Some(Function::Greatest)),
         None => {
             Err(Error("`last` needs rows in order of time, and these have no order; use min or max".into()))
         }
     }
 }
 
-fn read_call(function: Function, tokens: &mut Tokens) -> Result<Call, Error> {
+fn read_call(function: Function, tokens: &mut Tokens, has_frames: bool) -> Result<Call, Error> {
+    let is_of_latest = tokens.is("last");
     tokens.advance()?;
     tokens.expect("(")?;
     let counts_rows = function == Function::Count && tokens.eat("*")?;
@@ -187,14 +197,10 @@ fn read_call(function: Function, tokens: &mut Tokens) -> Result<Call, Error> {
         tokens.expect("WHERE")?;
         condition = Some(up_to_parenthesis(tokens)?);
     }
-    if tokens.is("OVER") {
-        return Err(Error(
-            "OVER needs a frame, and this job has none; pick rows with FILTER (WHERE ...)".into(),
-        ));
-    }
-    Ok(match condition {
-        None if counts_rows => Call { function: Function::CountRows, argument: String::new() },
-        None => Call { function, argument: argument.to_owned() },
+    let frame = read_frame(tokens, has_frames)?;
+    let (function, argument) = match condition {
+        None if counts_rows => (Function::CountRows, String::new()),
+        None => (function, argument.to_owned()),
         Some(condition) => {
             let argument = match function {
                 _ if counts_rows => format!("CASE WHEN ({condition}) THEN 1 END"),
@@ -202,9 +208,29 @@ fn read_call(function: Function, tokens: &mut Tokens) -> Result<Call, Error> {
                 Function::Count => format!("CASE WHEN ({condition}) AND ({argument}) IS NOT NULL THEN 1 END"),
                 _ => format!("CASE WHEN ({condition}) THEN ({argument}) END"),
             };
-            Call { function, argument }
+            (function, argument)
         }
-    })
+    };
+    Ok(Call { function, argument, frame, is_of_latest })
+}
+
+fn read_frame(tokens: &mut Tokens, has_frames: bool) -> Result<Option<String>, Error> {
+    let refusal = match (tokens.eat("OVER")?, has_frames) {
+        (false, false) => return Ok(None),
+        (true, false) => "OVER needs a frame, and this job has none; pick rows with FILTER (WHERE ...)",
+        (false, true) => {
+            "an aggregate needs OVER and the name of one of the job's `frames`, as in count(*) OVER p"
+        }
+        (true, true) => match tokens.advance()? {
+            _ if tokens.is("FILTER") => "FILTER (WHERE ...) comes before OVER",
+            Token::Word(name) => return Ok(Some(name.to_owned())),
+            Token::QuotedName(name) => return Ok(Some(name.into_owned())),
+            _ => {
+                "OVER is followed by the name of one of the job's `frames`, which is where a frame is described"
+            }
+        },
+    };
+    Err(Error(refusal.into()))
 }
 
 /// Moves past the parenthesis that closes the one before, and gives the text between them.
@@ -257,6 +283,13 @@ mod tests {
             let error = Calculation::parse(text).err().unwrap().to_string();
             assert!(error.contains(clue), "{text}: {error}");
         }
+    }
+
+    #[test]
+    fn a_literal_gives_a_product_all_the_places_that_it_is_written_with() {
+        let given = vec![(Numbers::Decimals([38, 2]), vec![Units::of(100).0])];
+        let product = Calculation::parse("sum(a) * -1.50").unwrap().evaluate(given);
+        assert_eq!(product, Ok((Numbers::Decimals([38, 4]), vec![Units::of(-15_000).0])));
     }
 
     #[test]

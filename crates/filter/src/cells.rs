@@ -50,7 +50,10 @@ fn precision_of(expression: &Expression, fields: &[Field]) -> Option<[usize; 2]>
             return Some(match literal {
                 Literal::Null => [0, 0],
                 Literal::Int(number) => decimal::precision_of(&number.to_string()),
-                Literal::Float(_, _, Some(plain)) => decimal::precision_of(plain),
+                Literal::Float(_, _, Some(plain), places) => {
+                    let [digits, scale] = decimal::precision_of(plain);
+                    [digits - scale + places, *places]
+                }
                 _ => OF_AN_INTEGER,
             });
         }

@@ -117,7 +117,7 @@ impl Computed {
                 Ok(number) => Self::new(Type::Int, Column::ints(vec![number; rows])),
                 Err(_) => exact(&number.to_string(), *number as f64),
             },
-            Literal::Float(nearest, _, Some(plain)) => exact(plain, *nearest),
+            Literal::Float(nearest, _, Some(plain), _) => exact(plain, *nearest),
             Literal::Float(float, ..) => floats(Type::Float, *float),
             Literal::Text(text) => Self::new(Type::Text, Column::texts(vec![text; rows])),
             Literal::Date(day) => Self::new(Type::Date, Column::Date(vec![*day; rows].into())),

@@ -35,7 +35,7 @@ impl Number {
     pub fn of_any_size(literal: &Literal) -> Option<Self> {
         match literal {
             Literal::Int(value) => Some(Self { float: *value as f64, plain: value.to_string() }),
-            Literal::Float(float, _, Some(plain)) => Some(Self { float: *float, plain: plain.clone() }),
+            Literal::Float(float, _, Some(plain), _) => Some(Self { float: *float, plain: plain.clone() }),
             _ => None,
         }
     }

@@ -99,6 +99,28 @@ impl<T> Formula<T> {
         Some(Self { of_type: self.of_type, step })
     }
 
+    /// Whether some row could make it overflow or fail, where another does not. `of_condition` says that of a condition.
+    pub fn may_fail(&self, of_condition: fn(&T) -> bool) -> bool {
+        match &self.step {
+            Step::Column(..) | Step::Trimmed(_) | Step::Literal(_) => false,
+            Step::Condition(condition) => of_condition(condition),
+            Step::Call(_, parts) => {
+                let is_float = |part: &Self| matches!(part.of_type, Type::Float | Type::Float32);
+                // A chain of arithmetic is exact until it meets a float.
+                let is_exact = !parts.iter().take(2).any(is_float);
+                (is_exact && !self.is_constant()) || parts.iter().any(|part| part.may_fail(of_condition))
+            }
+        }
+    }
+
+    fn is_constant(&self) -> bool {
+        match &self.step {
+            Step::Literal(_) => true,
+            Step::Call(_, parts) => parts.iter().all(Self::is_constant),
+            _ => false,
+        }
+    }
+
     /// Fails if its value is that of a column that may have been decimal, since floats would give another result.
     fn refuse_unknown_type(&self, fields: &[Field]) -> Result<(), Error> {
         match &self.step {

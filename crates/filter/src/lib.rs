@@ -11,6 +11,7 @@
 //! `exact`, `members`), and all arithmetic is a `formula` for one more column (`functions`, on `computed` values, `times` and `choices`). `evaluate` finds its
 //! `outcomes` on Arrow arrays, and `text_dates`, `text_numbers` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
 //! expression whose value is wanted, perhaps from both ends of an edge, and a [`Calculation`] is one over aggregates of those.
+//! A [`RowValue`] reads both aggregates and columns.
 //!
 //! ```
 //! # use phantom_format::columns::{Column, Field, Kind};
@@ -21,7 +22,9 @@
 //! # Ok::<(), phantom_filter::Error>(())
 //! ```
 
+mod aggregates;
 mod bind;
+mod bounds;
 mod calls;
 mod cells;
 mod choices;
@@ -45,6 +48,7 @@ mod parse;
 mod quantity;
 mod residual;
 mod row_query;
+mod row_value;
 mod scalar;
 mod terms;
 mod text_dates;
@@ -62,7 +66,8 @@ pub use error::Error;
 pub use names::names_in;
 pub use padding::trimmed_column;
 pub use quantity::{Combiner, Quantity, Recorder};
-pub use row_query::{Flaw, RowAnswers, RowQuery, time_field};
+pub use row_query::{Flaw, RowAnswers, RowQuery, edge_field, time_field};
+pub use row_value::{BoundValue, RowValue};
 
 /// A parsed filter, which knows nothing yet of any table.
 #[derive(Clone, Debug)]
@@ -135,6 +140,11 @@ impl Predicate {
             Verdicts { passing, overflowed: None } => Ok(passing),
             _ => Err(Error::overflow()),
         }
+    }
+
+    /// Whether some row could make it fail or overflow, where another does not.
+    pub fn may_fail(&self) -> bool {
+        self.test.may_fail() || !self.untyped.is_empty()
     }
 
     /// As [`select`](Self::select), for a caller that may not need every row.

@@ -26,9 +26,9 @@ pub enum Literal {
     Bool(bool),
     /// This is wider than a column's integers, so that a literal just past their range stays exact.
     Int(i128),
-    /// A number with a point or an exponent: the nearest float, its place among the integers unless it is vast, and
-    /// its plain form unless it has an exponent.
-    Float(f64, Option<Exact>, Option<String>),
+    /// A number with a point or an exponent: the nearest float, its place among the integers unless it is vast, its
+    /// plain form unless it has an exponent, and how many places were written after its point.
+    Float(f64, Option<Exact>, Option<String>, usize),
     Text(String),
     /// Days since 1970.
     Date(i32),
@@ -46,7 +46,7 @@ impl Literal {
 
     /// Whether it is a number such as `1e-1`, which is a double.
     pub fn has_exponent(&self) -> bool {
-        matches!(self, Self::Float(_, _, None))
+        matches!(self, Self::Float(_, _, None, _))
     }
 
     /// NULL has no kind, and compares with anything.
@@ -71,9 +71,12 @@ impl Literal {
         match self {
             Self::Int(_) | Self::Float(..) if !is_minus => Some(self.clone()),
             Self::Int(value) => Some(Self::Int(-value)),
-            Self::Float(value, exact, plain) => {
-                Some(Self::Float(-value, exact.map(Exact::negated), plain.as_ref().and_then(negated)))
-            }
+            Self::Float(value, exact, plain, places) => Some(Self::Float(
+                -value,
+                exact.map(Exact::negated),
+                plain.as_ref().and_then(negated),
+                *places,
+            )),
             _ => None,
         }
     }
@@ -82,7 +85,7 @@ impl Literal {
     pub fn as_float32(&self) -> Option<f32> {
         match self {
             Self::Int(value) => Some(*value as f32),
-            Self::Float(.., Some(plain)) => plain.parse().ok(),
+            Self::Float(.., Some(plain), _) => plain.parse().ok(),
             _ => None,
         }
     }
@@ -109,7 +112,7 @@ impl Operand {
                 Self::Literal(literal) => literal.with_sign(sign == "-").ok_or_else(Error::unsupported)?,
                 Self::Column(_) => return Err(Error::unsupported()),
             },
-            Token::Word(function) if tokens.is("(") && crate::calls::is_aggregate(function) => {
+            Token::Word(function) if tokens.is("(") && crate::aggregates::is_aggregate(function) => {
                 return Err(Error(format!(
                     "the aggregate `{function}` cannot stand here; compute it in the `values` of a job that this one `uses`"
                 )));
@@ -151,6 +154,7 @@ fn parse_number(text: &str) -> Literal {
             text.parse().expect("a number token has the form of a float"),
             Exact::of_number(text),
             decimal::plain(text),
+            text.split_once('.').map_or(0, |(_, fraction)| fraction.len()),
         ),
     }
 }

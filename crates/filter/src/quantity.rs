@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_format::columns::{Bitmap, Column, Field, Kind};
+use phantom_format::columns::{Bitmap, Column, Field, Kind, Value};
 use phantom_format::jobs::{End, Measure, Measured, Number, Numbers, Purpose};
 
 use crate::Verdicts;
@@ -46,7 +46,7 @@ impl Quantity {
     pub fn parse(measure: &Measure) -> Result<Self, Error> {
         let whole = match (parse(&measure.text), measure.purpose) {
             (Ok(column @ Expression::Operand(Operand::Column(_))), _) => column,
-            (_, Purpose::Key) => Expression::Operand(Operand::Column(measure.text.clone())),
+            (_, Purpose::Key | Purpose::Label) => Expression::Operand(Operand::Column(measure.text.clone())),
             (parsed, _) => parsed?,
         };
         let prefixes: &[&str] = if measure.is_of_edges { &["self.", "other."] } else { &[""] };
@@ -125,6 +125,11 @@ impl Quantity {
         self.names_at_ends().filter(|&name| name != Self::KEY).collect()
     }
 
+    /// Whether it needs the records of one end.
+    pub fn reads(&self, end: End) -> bool {
+        !self.terms[end as usize].is_empty()
+    }
+
     /// Whether it also reads [`KEY`](Self::KEY).
     pub fn reads_keys(&self) -> bool {
         self.names_at_ends().any(|name| name == Self::KEY)
@@ -168,7 +173,7 @@ impl Quantity {
         let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end).chain(edge_fields.iter().cloned()));
         let (Formula { of_type, .. }, untyped) =
             or_untyped_as_null(&self.whole, &fields, |whole| self.bind_value(whole, &fields))?;
-        if self.purpose == Purpose::Key && of_type.kind() == Kind::Float {
+        if self.purpose == Purpose::Key && matches!(of_type, Type::Float | Type::Float32) {
             return Err(Error("a float cannot name a group; use a column of another type".into()));
         }
         let bind_all = |end: End| {
@@ -227,6 +232,7 @@ impl Quantity {
     fn bind_value(&self, expression: &Expression, fields: &[Field]) -> Result<Formula<Test>, Error> {
         let formula = Formula::bind(expression, fields, bind)?;
         let wanted = match self.purpose {
+            Purpose::Label if !matches!(formula.of_type, Type::Int | Type::Null) => "an integer",
             Purpose::Extreme if formula.of_type.is_string() => "a number, a boolean or a time",
             Purpose::Number | Purpose::Sum | Purpose::Spread | Purpose::Weight
                 if !formula.of_type.is_number() =>
@@ -348,7 +354,7 @@ impl Recorder {
     pub fn blank(&self, vertices: usize) -> Measured {
         let widths = self.terms.each_ref().map(|terms| match self.purpose {
             _ if terms.is_empty() => 0,
-            Purpose::Key => Measured::NO_KEY.len(),
+            Purpose::Key | Purpose::Label => Measured::NO_KEY.len(),
             _ if self.is_cut => 1 + terms.iter().map(|term| terms::width(term.of_type)).sum::<usize>(),
             _ => self.numbers.words(),
         });
@@ -358,6 +364,17 @@ impl Recorder {
             widths,
             words: widths.map(|width| vec![0; width * vertices]),
         }
+    }
+
+    /// The values in so many rows of a measure that is not cut, and reads only its own end.
+    pub(crate) fn compute<'a>(
+        &self,
+        rows: usize,
+        column: impl Fn(&str) -> &'a Column,
+    ) -> Result<Computed, Error> {
+        let chunk = Chunk::new(rows, &column);
+        chunk.check_untyped(&self.untyped)?;
+        self.terms[End::Own as usize][0].compute(&chunk)
     }
 
     /// Fills in the records at some `indices`. `column` gives each of the [columns](Quantity::columns_in), with a row for each.
@@ -374,7 +391,7 @@ impl Recorder {
             let mut offset = 0;
             for (position, term) in terms.iter().enumerate() {
                 let computed = term.compute(&chunk)?;
-                if self.purpose != Purpose::Key && !self.is_cut {
+                if !self.purpose.is_key() && !self.is_cut {
                     let values = cells::words(computed, self.numbers);
                     match width {
                         1 => scatter::<1>(&values, indices, words),
@@ -386,8 +403,8 @@ impl Recorder {
                 offset = place.end;
                 for (row, &index) in indices.iter().enumerate() {
                     let record = &mut words[index as usize * width..][..width];
-                    if self.purpose == Purpose::Key {
-                        record.copy_from_slice(&terms::packed::<2>(computed.column.get(row)));
+                    if self.purpose.is_key() {
+                        record.copy_from_slice(&key_at(&computed, row));
                     } else if let [flags, words @ ..] = record {
                         terms::pack(&computed, row, position, flags, &mut words[place.clone()]);
                     }
@@ -396,6 +413,16 @@ impl Recorder {
         }
         Ok(())
     }
+}
+
+/// A decimal's float tells it from all others, unless it has digits too.
+fn key_at(computed: &Computed, row: usize) -> [u64; 2] {
+    let digits = computed.digits.as_ref().map(|digits| digits.get(row));
+    terms::packed(match (computed.column.get(row), digits) {
+        (Value::Float(_), Some(digits @ Value::String(_))) => digits,
+        (Value::Float(float), _) => Value::Float(float + 0.0),
+        (value, _) => value,
+    })
 }
 
 /// Copies records of `N` words to their `indices`.

@@ -1,11 +1,14 @@
 //! Evaluates an [`EdgeQuery`] on stored rows: which of them pass, and their weights or times.
 
 use std::collections::BTreeSet;
+use std::ops::RangeInclusive;
 
-use arrow_buffer::BooleanBuffer;
+use arrow_buffer::{BooleanBuffer, ScalarBuffer};
 use phantom_format::columns::{Bitmap, Column, Field, Kind};
-use phantom_format::jobs::{EdgeQuery, Measure, Number, Purpose, Wanted};
+use phantom_format::jobs::{EdgeQuery, Measure, Number, Numbers, Purpose, Wanted};
 
+use crate::cells;
+use crate::computed::{Computed, Type};
 use crate::error::Error;
 use crate::expression::Expression;
 use crate::operand::Operand;
@@ -31,7 +34,7 @@ pub struct RowAnswers {
     /// Those that pass, and have a value if one is wanted.
     pub passing: Bitmap,
     /// For each row, the bits of its weight or its time. It is empty if neither is wanted.
-    pub values: Vec<u64>,
+    pub values: ScalarBuffer<u64>,
     /// The rows that fail the job if both their ends are in its graph.
     pub flawed: Vec<(Flaw, Bitmap)>,
 }
@@ -101,6 +104,30 @@ impl RowQuery {
         &self.columns
     }
 
+    /// Values of a column of integers, dates or timestamps, outside which no row passes.
+    pub fn bounds_on(&self, column: &str) -> RangeInclusive<i64> {
+        self.filter.as_ref().map_or(i64::MIN..=i64::MAX, |(_, filter)| filter.test.bounds_on(column))
+    }
+
+    /// Whether every row passes whose value in that column is within those [bounds](Self::bounds_on), given that a NULL counts as the least
+    /// integer.
+    pub fn passes_all_within_bounds(&self, column: &str) -> bool {
+        let leaves_nulls_out = *self.bounds_on(column).start() > i64::MIN;
+        let is_bounds =
+            |(_, filter): &(_, Predicate)| leaves_nulls_out && filter.test.is_only_bounds_on(column);
+        matches!(self.value, RowValue::None) && self.filter.as_ref().is_none_or(is_bounds)
+    }
+
+    /// The name of its time column, if it wants times.
+    pub fn time(&self) -> Option<&str> {
+        if let RowValue::Time(field) = &self.value { Some(&field.name) } else { None }
+    }
+
+    /// Whether some row could have a [`Flaw`], or make it fail.
+    pub fn may_fail(&self) -> bool {
+        matches!(self.value, RowValue::Weight(..)) || self.filter.iter().any(|(_, filter)| filter.may_fail())
+    }
+
     /// What its values are.
     pub fn kind(&self) -> Kind {
         match &self.value {
@@ -123,12 +150,16 @@ impl RowQuery {
         };
         let mut flawed = Vec::from_iter(overflowed.map(|rows| (Flaw::FilterOverflows, rows)));
         let values = match &self.value {
-            RowValue::None => Vec::new(),
-            RowValue::Weight(text, recorder) => {
-                let mut measured = recorder.blank(rows);
-                let recorded = recorder.record(&Vec::from_iter(0..rows as u32), &column, &mut measured);
-                recorded.map_err(|error| error.in_measure(text))?;
-                let [weights, _] = measured.words;
+            RowValue::None => Vec::new().into(),
+            RowValue::Weight(text, recorder) => 'weights: {
+                let computed = recorder
+                    .compute(rows, &column)
+                    .map_err(|error| error.in_measure(text))?
+                    .widened(Type::Float);
+                if let Some(weights) = flawless_weights(&computed) {
+                    break 'weights weights;
+                }
+                let weights = cells::words(computed, Numbers::Floats);
                 let is_good =
                     Bitmap::matching(&weights, |it| (0.0..f64::INFINITY).contains(&f64::from_bits(it)));
                 let bad = Bitmap::from(passing.as_arrow() & &!is_good.as_arrow());
@@ -138,7 +169,7 @@ impl RowQuery {
                     flawed.push((Flaw::BadWeight, (bad.as_arrow() & &!overflowed.as_arrow()).into()));
                     passing = passing.intersection(&is_good);
                 }
-                weights
+                weights.into()
             }
             RowValue::Time(field) => {
                 let column = column(&field.name);
@@ -147,10 +178,10 @@ impl RowQuery {
                     passing = known.into();
                 }
                 match column {
-                    Column::Int(times) => times.values().iter().map(|&time| time as u64).collect(),
-                    Column::Timestamp(times) => times.values().iter().map(|&time| time as u64).collect(),
+                    Column::Int(times) => times.values().inner().clone().into(),
+                    Column::Timestamp(times) => times.values().inner().clone().into(),
                     Column::Date(days) => days.values().iter().map(|&day| i64::from(day) as u64).collect(),
-                    _ => vec![0; rows],
+                    _ => vec![0; rows].into(),
                 }
             }
         };
@@ -158,16 +189,30 @@ impl RowQuery {
     }
 }
 
-/// The field that a job's `time` names, plainly or in SQL's quotes.
+/// The bits of some floats, without a copy, if all are finite and have no sign.
+fn flawless_weights(floats: &Computed) -> Option<ScalarBuffer<u64>> {
+    let Column::Float(values) = &floats.column else { return None };
+    let bits = ScalarBuffer::<u64>::from(values.values().inner().clone());
+    // One more than the greatest exponent carries into the sign.
+    let signs = bits.iter().fold(0, |signs, &bits| signs | bits | bits.wrapping_add(1 << 52));
+    (signs >> 63 == 0 && floats.column.null_count() == 0 && floats.overflowed.is_none()).then_some(bits)
+}
+
+/// The field that a job's `parameter` names, plainly or in SQL's quotes.
+pub fn edge_field<'a>(text: &str, parameter: &str, fields: &'a [Field]) -> Result<&'a Field, String> {
+    match (find(text, parameter, fields), parse(text)) {
+        (Err(_), Ok(Expression::Operand(Operand::Column(name)))) => find(&name, parameter, fields),
+        (found, _) => found,
+    }
+}
+
+/// The field that a job's `time` names.
 pub fn time_field<'a>(text: &str, fields: &'a [Field]) -> Result<&'a Field, String> {
-    let field = match (find(text, "time", fields), parse(text)) {
-        (Err(_), Ok(Expression::Operand(Operand::Column(name)))) => find(&name, "time", fields)?,
-        (found, _) => found?,
-    };
+    let field = edge_field(text, "time", fields)?;
     if !field.is_untyped && !matches!(field.kind, Kind::Int | Kind::Date | Kind::Timestamp) {
         return Err(format!(
-            "`time` must be an integer, a date or a timestamp, and `{}` is {}; load it as one of those, or name \
-             another column",
+            "`time` must be an integer, a date or a timestamp, and `{0}` is {1}; load it as one of those, as with \
+             --type {0}=timestamp, or name another column",
             field.name, field.kind
         ));
     }
@@ -180,7 +225,7 @@ fn find<'a>(name: &str, parameter: &str, fields: &'a [Field]) -> Result<&'a Fiel
         let names = Vec::from_iter(visible().map(|field| field.name.as_str())).join(", ");
         format!(
             "there is no column `{name:.200}` for `{parameter}`: a row here has {names:.1000}; to keep an edge column, \
-             load with --edge-columns"
+             load with --edge-columns, and to choose edges by their ends' columns, use `where`"
         )
     })
 }

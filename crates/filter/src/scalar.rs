@@ -91,7 +91,7 @@ impl<'a> Scalar<'a> {
             Literal::Null => return None,
             Literal::Bool(value) => Self::Int((*value).into()),
             Literal::Int(value) => Self::Int(*value),
-            Literal::Float(_, Some(exact), _) if other == Some(Kind::Int) => (*exact).into(),
+            Literal::Float(_, Some(exact), ..) if other == Some(Kind::Int) => (*exact).into(),
             // A column of floats has rounded its own values in the same way.
             Literal::Float(value, ..) => Self::Float(*value),
             Literal::Date(day) => Self::Int(i128::from(*day) * unit(Kind::Date)),

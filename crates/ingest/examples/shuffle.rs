@@ -56,6 +56,7 @@ async fn main() -> Result<(), Box<dyn std::error::Error>> {
             address: format!("node{}:1", exchange.rank()).into(),
             backups: vec![Some((exchange.rank() + 1) % nodes); shards.div_ceil(nodes)],
             earlier: None,
+            numbered: None,
             origins: Default::default(),
             saved: Saved::default(),
             exchange: exchange.clone(),

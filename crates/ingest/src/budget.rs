@@ -37,6 +37,8 @@ pub enum Portion {
     Partition,
     /// Topologies while they are put together. The vertices and the blocks' edges are gone by then.
     Topology,
+    /// What is kept for a later attempt meanwhile: the input, and the edges that have reached their blocks.
+    Saved,
 }
 
 impl Portion {
@@ -49,6 +51,7 @@ impl Portion {
             Self::Edges => 7,
             Self::Topology => 10,
             Self::Vertices => 12,
+            Self::Saved => 13,
             Self::Partition => 22,
         }
     }
@@ -118,6 +121,11 @@ impl Budget {
             return Err(self.exceeded(Portion::Vertices, "a node's vertices"));
         }
         Ok(())
+    }
+
+    /// Whether so many `bytes` fit beside the tables of vertices, until edges reach their blocks.
+    pub fn has_room_beside_vertices(&self, bytes: usize) -> bool {
+        self.vertex_bytes.load(Relaxed) + bytes <= self.of(Portion::Vertices)
     }
 
     /// Records that new tables of vertices take `bytes`. Whether they fit is checked when one grows.

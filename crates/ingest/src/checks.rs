@@ -1,6 +1,7 @@
 //! Counts what the plan's [`Checks`](phantom_tables::Checks) ask about, on all nodes together, so that all come to one verdict.
 
 use phantom_bsp::{Error, Result, Sums};
+use phantom_tables::Check;
 
 use crate::loader::{Loader, Rounds};
 use crate::origins::Findings;
@@ -29,13 +30,13 @@ pub async fn make<Vertices: Iterator<Item = (bool, u64)>>(
     let [has_edges, with_rows, mut matched] =
         unite(rounds, tables.max(1), [u64::from(ends > 0), with_rows, matched]).await?;
 
-    let tallies = match checks.keeps_an_edge.iter().any(|check| check.origins.is_some()) {
+    let tallies = match checks.keeps_an_edge.iter().any(Check::is_of_spec) {
         true => findings.add_up(loader, rounds).await?,
         false => Vec::new(),
     };
     for check in &checks.keeps_an_edge {
-        let own = check.origins.clone().and_then(|origins| tallies.get(origins));
-        if has_edges == 0 || own.is_some_and(|own| own.iter().all(|tally| tally.rows == 0)) {
+        let mut own = tallies.iter().zip(&loader.origins.tables).filter(|&(_, &table)| table == check.table);
+        if has_edges == 0 || (!tallies.is_empty() && own.all(|(tally, _)| tally.rows == 0)) {
             return refuse(check.keeps_no_edge());
         }
     }

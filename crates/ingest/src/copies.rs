@@ -10,11 +10,12 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Gathered, Outbox, Result, Sums};
-use phantom_tables::{self as tables, Contents, Digest, Original};
+use phantom_tables as tables;
+use phantom_tables::{Contents, Digest, Original};
 
 use crate::loader::{Loader, Rounds};
-use crate::origins::Tally;
 use crate::reader::classify;
+use crate::records::origins::Tally;
 
 /// How many files one node puts in doubt at a time. All nodes hear of them.
 const FILES_AT_ONCE: usize = 128;
@@ -74,7 +75,7 @@ async fn add_up_contents(loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Con
     let mut twice = vec![Contents::default(); 1 + first_splits.len()];
     for &split in &loader.splits {
         for file in loader.source.originals_begun_by(split).into_iter().filter(Original::may_be_a_copy) {
-            let own = Contents::of(&file, loader.notes.digest_of(&file).unwrap_or_default());
+            let own = Contents::of(&file, loader.notes.digest_of(file.path()).unwrap_or_default());
             let sum = &mut twice[first_splits.partition_point(|&first| first <= split)];
             *sum = *sum + if loader.shared_splits.binary_search(&split).is_ok() { own } else { own + own };
         }
@@ -86,10 +87,9 @@ async fn add_up_contents(loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Con
 /// Gives the `tallies` of the origins that were read what [`compare`] has `found`, and returns the contents of the whole input if all are known.
 pub fn note_contents(loader: &Loader, found: &[Contents], tallies: &mut [Tally]) -> Option<Contents> {
     let (&of_vertices, of_origins) = found.split_first()?;
-    let carried = loader.origins.carry.iter().flat_map(|carry| &carry.origins).flatten();
-    let carried = BTreeSet::from_iter(carried.map(|&(origin, _)| origin));
+    let inherited = BTreeSet::from_iter(loader.origins.inherited().map(|&(origin, _)| origin));
     for (origin, (tally, &contents)) in (0..).zip(tallies.iter_mut().zip(of_origins)) {
-        if !carried.contains(&origin) {
+        if !inherited.contains(&origin) {
             tally.contents = Some(contents);
         }
     }
@@ -115,7 +115,7 @@ async fn digests(
     files: &[(usize, &Original)],
 ) -> Result<Vec<(usize, Digest)>> {
     let notes = &loader.notes;
-    let new = files.iter().filter(|(_, file)| notes.digest_of(file).is_none());
+    let new = files.iter().filter(|(_, file)| notes.digest_of(file.path()).is_none());
     let blocks =
         Vec::from_iter(new.flat_map(|&(_, file)| (0..file.blocks()).map(move |block| (file, block))));
     let joined = Mutex::new(BTreeMap::<&Original, Digest>::new());
@@ -125,8 +125,11 @@ async fn digests(
         Ok(())
     })
     .await?;
-    joined.into_inner().into_iter().for_each(|(file, digest)| notes.keep_digest(file, digest));
-    Ok(files.iter().map(|&(number, file)| (number, notes.digest_of(file).unwrap_or_default())).collect())
+    joined.into_inner().into_iter().for_each(|(file, digest)| notes.keep_digest(file.path(), digest));
+    Ok(files
+        .iter()
+        .map(|&(number, file)| (number, notes.digest_of(file.path()).unwrap_or_default()))
+        .collect())
 }
 
 /// Works on files on all threads, in a round so that it can be stopped.

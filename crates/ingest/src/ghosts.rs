@@ -7,14 +7,11 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use phantom_bsp::{Error, Frame, FrameReader, Greatest, Outbox, Reduce, Result, SpillBuffer};
+use phantom_bsp::{Error, Frame, FrameReader, Outbox, Reduce, Result, SpillBuffer, Turns};
 use phantom_runtime::Pages;
 
 use crate::budget::Portion;
-use crate::edges::Edges;
-use crate::ids::{IdList, KeyOrder};
 use crate::loader::{Loader, Rounds};
-use crate::vertices::VertexTables;
 
 /// In a list of changes, the value of a vertex that has none.
 pub const UNCHANGED: u32 = u32::MAX;
@@ -23,12 +20,13 @@ pub const UNCHANGED: u32 = u32::MAX;
 const GHOSTS_A_FRAME: usize = 4 << 10;
 
 /// Short lists of values for one node are joined into messages of at least this many bytes.
-const BYTES_A_MESSAGE: usize = 14 << 10;
+pub const BYTES_A_MESSAGE: usize = 14 << 10;
 
 /// Fewer values than this do not repay the header of an ascending list.
 const FEWEST_ASCENDING: usize = 32;
 
 /// Both sides of one ghost exchange on a node.
+#[derive(Clone)]
 pub struct Ghosts {
     /// By shard, how many of its vertices are ghosts on this node.
     pub counts: Vec<usize>,
@@ -41,66 +39,33 @@ pub struct Ghosts {
     has_steps: bool,
 }
 
-/// Registers the ghosts of `edges` with their hash shards, which add them to `vertices` and count their edges.
-///
-/// Returns an exchange for each section, by the vertices' ordinals. Every node has as many, though its last may be empty.
-pub async fn register_sections(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    edges: &Edges,
-    vertices: &VertexTables<'_>,
-) -> Result<Vec<Ghosts>> {
-    let shards = &loader.shards;
-    let registered = Arc::new(loader.budget.spill_buffer(Portion::Small));
-    let send = |task: usize, outbox: &Outbox| {
-        let section = task / shards.count();
-        let shard = shards.spread_over_nodes(task % shards.count());
-        edges.for_ghosts(section, shard, |first, lists| {
-            let header = (section, first, edges.is_sorted(section));
-            shards.send(outbox, shard, |frame| frame.value(header).encoded(|out| out.extend(lists)))
-        })
-    };
-    let receive = |from: usize, message: &mut FrameReader| {
-        let local = shards.recipient(message)?;
-        let (section, first, is_sorted): (usize, usize, bool) = message.value()?;
-        let ids = match is_sorted {
-            true => IdList { hash_keys: KeyOrder::read(message)?, strings: None },
-            false => IdList::read(loader, message)?,
-        };
-        let mut numbers = Vec::new();
-        message.skewed(&mut numbers)?;
-        if numbers.len() != ids.len() {
-            return Err(Error::malformed());
-        }
-        // Each ghost's count of edges gives way to its ordinal.
-        vertices.add(local, &ids, |ghost, vertex| {
-            vertex.add(std::mem::replace(&mut numbers[ghost], vertex.ordinal()))
-        })?;
-        registered
-            .put(list(loader, section, from, local), &Frame::new(first).numbers(numbers.iter().copied()))
-    };
-    let own_sections = edges.sections.len();
-    let Greatest(sections) =
-        rounds.exchange(own_sections * shards.count(), Greatest(own_sections as u64), send, receive).await?;
+/// The ghosts that nodes register with this one, for several exchanges.
+pub struct Registered(Arc<SpillBuffer>);
 
-    let ghosts = |number: usize| {
-        let counts = edges
-            .sections
-            .get(number)
-            .map_or_else(|| vec![0; shards.count()], |section| section.ghosts.clone());
-        Ghosts { counts, registered: registered.clone(), number, has_steps: false }
-    };
-    Ok((0..sections as usize).map(ghosts).collect())
-}
+impl Registered {
+    pub fn new(loader: &Loader) -> Self {
+        Self(Arc::new(loader.budget.spill_buffer(Portion::Small)))
+    }
 
-/// The name in [`Ghosts::registered`] of what one node registered with one local shard.
-fn list(loader: &Loader, exchange: usize, node: usize, local: usize) -> u64 {
-    ((exchange * loader.nodes + node) * loader.local_shards() + local) as u64
+    /// The name of what one node registered with one local shard.
+    pub fn list(loader: &Loader, exchange: usize, node: usize, local: usize) -> u64 {
+        ((exchange * loader.nodes + node) * loader.local_shards() + local) as u64
+    }
+
+    /// Adds the `numbers` in their shard of a list's ghosts from the `first` on.
+    pub fn put(&self, list: u64, first: usize, numbers: &[u32]) -> Result<()> {
+        self.0.put(list, &Frame::new(first).numbers(numbers.iter().copied()))
+    }
+
+    /// One of the exchanges, in which this node has these `counts` of ghosts by shard.
+    pub fn exchange(&self, number: usize, counts: Vec<usize>) -> Ghosts {
+        Ghosts { counts, registered: self.0.clone(), number, has_steps: false }
+    }
 }
 
 impl Ghosts {
     /// Registers ghosts whose numbers this node knows already, in a round whose barrier reduces `contribution`.
-    /// `ghosts` gives those in one shard, ascending, with what must be subtracted to get their numbers there.
+    /// `ghosts` gives those in one shard, ascending, with what must be subtracted to get their numbers there. They may wrap around.
     pub async fn register_sorted<'a, T: Reduce>(
         loader: &Loader,
         rounds: &mut Rounds,
@@ -113,14 +78,17 @@ impl Ghosts {
             let shard = shards.spread_over_nodes(turn);
             let (ghosts, base) = ghosts(shard);
             ghosts.chunks(GHOSTS_A_FRAME).enumerate().try_for_each(|(number, some)| {
-                let steps = Vec::from_iter(some.iter().zip(&some[1..]).map(|(ghost, next)| next - ghost - 1));
-                let write =
-                    |frame: Frame| frame.value(number * GHOSTS_A_FRAME).value(some[0] - base).skewed(&steps);
+                let steps = Vec::from_iter(
+                    some.iter().zip(&some[1..]).map(|(ghost, next)| next.wrapping_sub(*ghost) - 1),
+                );
+                let write = |frame: Frame| {
+                    frame.value(number * GHOSTS_A_FRAME).value(some[0].wrapping_sub(base)).skewed(&steps)
+                };
                 shards.send(outbox, shard, write)
             })
         };
         let receive = |from: usize, message: &mut FrameReader| {
-            registered.put(list(loader, 0, from, shards.recipient(message)?), message.rest())
+            registered.put(Registered::list(loader, 0, from, shards.recipient(message)?), message.rest())
         };
         let total = rounds.exchange(shards.count(), contribution, send, receive).await?;
         let counts = (0..shards.count()).map(|shard| ghosts(shard).0.len()).collect();
@@ -188,7 +156,7 @@ impl Ghosts {
             }
             Ok(())
         };
-        rounds.exchange(loader.nodes * tasks_a_node, contribution, send, receive).await
+        rounds.exchange(loader.nodes * tasks_a_node, contribution, send, Turns::of(receive)).await
     }
 
     /// Sends one node the values of its ghosts in some local shards.
@@ -207,7 +175,7 @@ impl Ghosts {
         for local in local_shards {
             let values = values[local].as_ref();
             let shard = loader.shards.local()[local];
-            self.registered.read(list(loader, self.number, node, local), |registration| {
+            self.registered.read(Registered::list(loader, self.number, node, local), |registration| {
                 let first: usize = registration.value()?;
                 wanted.clear();
                 if self.has_steps {

@@ -11,9 +11,10 @@ use phantom_transport::{Address, Exchange};
 
 use crate::budget::{Budget, Portion};
 use crate::loader::Loader;
-use crate::origins::Origins;
 use crate::output::{Output, Sink};
-use crate::placement::kept::Earlier;
+use crate::records::origins::Origins;
+use crate::records::placement::Earlier;
+use crate::records::progress::Numbered;
 use crate::saved::Saved;
 use crate::source::Source;
 
@@ -35,6 +36,8 @@ pub struct Load {
     pub backups: Vec<Option<usize>>,
     /// The snapshot whose placement may be kept. The sink supplies its ids.
     pub earlier: Option<Earlier>,
+    /// The numbering of an earlier attempt, if the sink has its ids.
+    pub numbered: Option<Arc<Numbered>>,
     /// Where its edges come from. The sink supplies those that are carried.
     pub origins: Arc<Origins>,
     /// What earlier attempts at this load have left on this node, and where this one leaves its own work.
@@ -76,7 +79,8 @@ impl Loader {
             address,
             ranks,
             backups,
-            earlier: _,
+            earlier,
+            numbered,
             origins,
             saved,
             exchange,
@@ -105,10 +109,13 @@ impl Loader {
             address,
             notes: saved.notes,
             origins,
+            earlier: earlier.map(Arc::new),
+            numbered,
             workers,
             input: input.clone(),
             rank: exchange.rank(),
             nodes,
+            builders: shards.clone(),
             shards,
             backups,
             budget: Arc::new(budget),

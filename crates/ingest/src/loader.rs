@@ -10,8 +10,10 @@ use phantom_tables::Notes;
 use phantom_transport::Address;
 
 use crate::budget::Budget;
-use crate::origins::Origins;
 use crate::output::Output;
+use crate::records::origins::Origins;
+use crate::records::placement::Earlier;
+use crate::records::progress::Numbered;
 use crate::source::{Source, Table};
 
 /// The rounds of a load, which write its finished pieces as they go.
@@ -26,12 +28,17 @@ pub struct Loader {
     pub address: Address,
     pub notes: Notes,
     pub origins: Arc<Origins>,
+    pub earlier: Option<Arc<Earlier>>,
+    pub numbered: Option<Arc<Numbered>>,
     pub workers: Workers,
     pub input: Reader,
     pub rank: usize,
     pub nodes: usize,
+    /// While vertices are being numbered, these are the hash shards, and their ranks are the [hosts](crate::hosting).
     pub shards: ShardMap,
-    /// By local shard.
+    /// Where the shards are built.
+    pub builders: ShardMap,
+    /// One for each shard that this node builds.
     pub backups: Vec<Option<usize>>,
     pub budget: Arc<Budget>,
     pub output: Arc<Output>,
@@ -50,11 +57,14 @@ impl Loader {
             address: self.address.clone(),
             notes: self.notes.clone(),
             origins: Arc::default(),
+            earlier: None,
+            numbered: None,
             workers: self.workers.clone(),
             input: self.input.clone(),
             rank: 0,
             nodes: 1,
             shards: ShardMap::new(vec![0; shards], 0),
+            builders: ShardMap::new(vec![0; shards], 0),
             backups: vec![None; shards],
             budget: self.budget.clone(),
             output: self.output.clone(),
@@ -93,7 +103,7 @@ impl Loader {
         shard_of(key, self.shards.count() as u32).index()
     }
 
-    /// How many shards this node builds.
+    /// How many of the `shards` this node has.
     pub fn local_shards(&self) -> usize {
         self.shards.local().len()
     }
@@ -122,5 +132,13 @@ impl Loader {
             self.shards.count(),
             self.max_shard_vertices
         )))
+    }
+}
+
+/// Tells the other nodes of an error, and returns the one that all agree on.
+pub(crate) async fn agree<T>(rounds: &mut Rounds, outcome: Result<T>) -> Result<T> {
+    match outcome {
+        Ok(value) => Ok(value),
+        Err(error) => Err(rounds.abort(error).await),
     }
 }

@@ -4,9 +4,8 @@
 //! and an index do.
 
 use phantom_bsp::Result;
-use phantom_format::graph::{Piece, ShardId, encode_keys};
+use phantom_format::graph::{Piece, encode_keys};
 
-use crate::loader::Loader;
 use crate::string_ids::StringIds;
 
 /// With this many buckets for each shard, few locations lie beyond the shard in which their bucket begins.
@@ -59,11 +58,18 @@ impl Numbering {
         shard
     }
 
-    /// The shard and the index of a placed vertex, whose location fits in 32 bits.
+    /// Whether locations need more than 32 bits.
     #[inline]
-    pub fn locate(&self, location: u32) -> (u32, u32) {
-        let shard = self.shard_at(location.into());
-        (shard as u32, self.index_in(shard, location.into()))
+    pub fn is_wide(&self) -> bool {
+        self.vertices() > u32::MAX.into()
+    }
+
+    /// The shard and the index of a location with these bits. The `high` ones count only if it is wide.
+    #[inline]
+    pub fn locate(&self, high: u32, low: u32) -> (u32, u32) {
+        let location = i64::from(high * u32::from(self.is_wide())) << u32::BITS | i64::from(low);
+        let shard = self.shard_at(location);
+        (shard as u32, self.index_in(shard, location))
     }
 
     /// The index of a location in the `shard` that it lies in.
@@ -73,13 +79,14 @@ impl Numbering {
     }
 }
 
-/// Queues the pieces that list a local shard's `keys`, which are in order of index, and their string ids.
-pub fn store_ids(loader: &Loader, local: usize, keys: &[i64], string_ids: Option<&StringIds>) -> Result<()> {
-    let shard = loader.shards.local()[local];
+/// The pieces that list a shard's `keys`, which are in order of index, and their string ids.
+pub fn encode_ids(
+    shard: usize,
+    keys: &[i64],
+    string_ids: Option<&StringIds>,
+) -> Result<[(Piece, Vec<u8>); 2]> {
     let ids = string_ids.map(|string_ids| string_ids.take_column(shard, keys)).transpose()?;
-    loader.output.push(ShardId(shard as u32), Piece::KEYS, encode_keys(keys));
-    loader.output.push(ShardId(shard as u32), Piece::IDS, ids.map_or_else(Vec::new, |ids| ids.encode()));
-    Ok(())
+    Ok([(Piece::KEYS, encode_keys(keys)), (Piece::IDS, ids.map_or_else(Vec::new, |ids| ids.encode()))])
 }
 
 #[cfg(test)]

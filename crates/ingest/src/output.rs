@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
@@ -16,6 +17,8 @@ use phantom_bsp::{Error, Host, Result};
 use phantom_format::graph::{Piece, Series, ShardId};
 use phantom_runtime::mounts::Reader;
 use serde::{Deserialize, Serialize};
+
+use crate::records::progress::{Numbered, Pace};
 
 /// How many bytes of pieces may be queued before the threads wait for the sink.
 const MOST_QUEUED_BYTES: usize = 4 << 20;
@@ -69,8 +72,32 @@ pub trait Sink: Send + Sync + 'static {
     /// Is told how many rows of edges this node has read so far, with repeats and self-loops. Calls may overtake each other.
     fn note_edges(&self, _rows: u64) {}
 
+    /// How quickly those have grown in this attempt.
+    fn pace(&self) -> Pace {
+        Pace::default()
+    }
+
     /// One piece of the earlier snapshot, if it can be read.
     fn earlier_piece(&self, _shard: ShardId, _piece: Piece) -> impl Future<Output = Option<Bytes>> + Send {
+        std::future::ready(None)
+    }
+
+    /// One piece of the segment with this `place` in that snapshot, as if the segment were all of a snapshot.
+    fn segment_piece(
+        &self,
+        _place: usize,
+        _shard: ShardId,
+        _piece: Piece,
+    ) -> impl Future<Output = Option<Bytes>> + Send {
+        std::future::ready(None)
+    }
+
+    /// Is told that it has been given the keys and ids of all this node's shards. Once all nodes' are stored, a later attempt
+    /// can go on from them, if there is a `numbered` to give it.
+    fn end_ids(&self, _numbered: Option<&Numbered>) {}
+
+    /// One such piece of the attempt that this one goes on from, if it can be read.
+    fn numbered_piece(&self, _shard: ShardId, _piece: Piece) -> impl Future<Output = Option<Bytes>> + Send {
         std::future::ready(None)
     }
 
@@ -90,8 +117,12 @@ trait AnySink: Send + Sync {
     fn has_split(&self, split: usize) -> bool;
     fn stored_piece(&self, split: usize, number: u64) -> BoxFuture<'_, Result<Bytes, String>>;
     fn earlier_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>>;
+    fn segment_piece(&self, place: usize, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>>;
+    fn end_ids(&self, numbered: Option<&Numbered>);
+    fn numbered_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>>;
     fn progress(&self, fraction: f64);
     fn note_edges(&self, rows: u64);
+    fn pace(&self) -> Pace;
     fn has_little_work(&self) -> bool;
 }
 
@@ -119,12 +150,28 @@ impl<S: Sink> AnySink for S {
         Box::pin(Sink::earlier_piece(self, shard, piece))
     }
 
+    fn segment_piece(&self, place: usize, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(Sink::segment_piece(self, place, shard, piece))
+    }
+
+    fn end_ids(&self, numbered: Option<&Numbered>) {
+        Sink::end_ids(self, numbered);
+    }
+
+    fn numbered_piece(&self, shard: ShardId, piece: Piece) -> BoxFuture<'_, Option<Bytes>> {
+        Box::pin(Sink::numbered_piece(self, shard, piece))
+    }
+
     fn progress(&self, fraction: f64) {
         Sink::progress(self, fraction);
     }
 
     fn note_edges(&self, rows: u64) {
         Sink::note_edges(self, rows);
+    }
+
+    fn pace(&self) -> Pace {
+        Sink::pace(self)
     }
 
     fn has_little_work(&self) -> bool {
@@ -139,12 +186,17 @@ pub struct Stored {
     pub bytes: u64,
     /// Those of them that are string ids.
     pub id_bytes: u64,
+    /// And those that are keys.
+    pub key_bytes: u64,
     /// The edge columns are counted apart from the rest.
     pub row_pieces: u64,
     pub row_bytes: u64,
     /// And so are the origins.
     pub origin_pieces: u64,
     pub origin_bytes: u64,
+    /// If the load inherits segments, the size of the topology of its own, and of all together.
+    pub block_bytes: u64,
+    pub merged_bytes: u64,
 }
 
 pub struct Output {
@@ -218,9 +270,29 @@ impl Output {
         self.sink.earlier_piece(ShardId(shard as u32), piece).await
     }
 
+    /// See [`Sink::segment_piece`].
+    pub fn segment_piece(&self, place: usize, shard: usize, piece: Piece) -> BoxFuture<'_, Option<Bytes>> {
+        self.sink.segment_piece(place, ShardId(shard as u32), piece)
+    }
+
+    /// See [`Sink::end_ids`].
+    pub fn end_ids(&self, numbered: Option<&Numbered>) {
+        self.sink.end_ids(numbered);
+    }
+
+    /// See [`Sink::numbered_piece`].
+    pub async fn numbered_piece(&self, shard: usize, piece: Piece) -> Option<Bytes> {
+        self.sink.numbered_piece(ShardId(shard as u32), piece).await
+    }
+
     /// See [`Sink::note_edges`].
     pub fn note_edges(&self, rows: u64) {
         self.sink.note_edges(rows);
+    }
+
+    /// See [`Sink::pace`].
+    pub fn pace(&self) -> Pace {
+        self.sink.pace()
     }
 
     /// See [`Sink::has_little_work`].
@@ -232,6 +304,14 @@ impl Output {
         self.queued_bytes.fetch_sub(PIECE_BYTES + bytes, Relaxed);
         let mut stored = self.stored.lock();
         let stored = stored.entry(shard).or_default();
+        if piece == Piece::MERGED {
+            stored.merged_bytes = bytes as u64;
+            return;
+        }
+        if piece == Piece::BLOCKS {
+            stored.block_bytes = bytes as u64;
+            return;
+        }
         if let (Series::Rows, _) = piece.place() {
             stored.row_pieces += 1;
             stored.row_bytes += bytes as u64;
@@ -244,6 +324,7 @@ impl Output {
         }
         stored.pieces += 1;
         stored.bytes += bytes as u64;
+        stored.key_bytes += if piece == Piece::KEYS { bytes as u64 } else { 0 };
         stored.id_bytes += if piece == Piece::IDS { bytes as u64 } else { 0 };
     }
 }

@@ -1,28 +1,27 @@
 //! The phases of a load, in order. Every node runs this same program.
 
+mod number;
+
 use futures::channel::oneshot;
-use phantom_bsp::{Error, Gathered, Host, Result, Sums};
+use phantom_bsp::{Error, Gathered, Result, Sums};
 use phantom_transport::Exchange;
 use tracing::debug;
 
+use crate::blocks::{self, HeldLists};
+use crate::ends::EndValues;
 use crate::load::Load;
-use crate::loader::{Loader, Rounds};
-use crate::numbering::{self, Numbering};
-use crate::origins::{OriginPieces, Tally};
+use crate::loader::{Loader, Rounds, agree};
+use crate::numbered::{Directory, StoredIds};
+use crate::numbering::Numbering;
+use crate::origins::OriginPieces;
 use crate::output::Sink;
-use crate::placement::backup::Backup;
-use crate::placement::kept::{self, Earlier, NotKept};
-use crate::placement::migrate::{self, Migrated};
-use crate::placement::record::Weights;
-use crate::placement::{HashedGraph, Placement};
 use crate::properties::{NumberedRows, VertexTable};
+use crate::records::origins::Tally;
+use crate::records::progress::Numbered;
 use crate::saved::{Saved, SavedWork};
 use crate::source::Table;
-use crate::string_ids::StringIds;
 use crate::summary::{ShardSummary, Summary};
-use crate::vertex_ids;
-use crate::vertices::{HashShard, VertexTables};
-use crate::{blocks, carried, copies, ghosts, partition};
+use crate::{copies, hosting};
 
 /// Does this node's part of a load, except for the properties: all that a layout is built from. As soon as the input
 /// may be read, it gives `properties` the rest of the load, which may run beside this or after it.
@@ -37,139 +36,93 @@ pub async fn load_topology(
     let workers = load.workers.clone();
     let exchange = load.exchange.clone();
     let saved = load.saved.clone();
-    let earlier = load.earlier.clone();
-    workers
-        .drive(
-            async move { run(Loader::new(load, sink), exchange, saved, earlier.as_ref(), properties).await },
-        )
-        .await
+    workers.drive(async move { run(Loader::new(load, sink), exchange, saved, properties).await }).await
 }
 
 async fn run(
     loader: Loader,
     exchange: Exchange,
     saved: Saved,
-    earlier: Option<&Earlier>,
     properties: oneshot::Sender<VertexTable>,
 ) -> Result<Summary> {
     let mut rounds = Rounds::new(exchange, loader.workers.clone(), loader.output.clone());
     // The last attempt may hang in a read.
     let mut saved = loader.reading(Table::Both, saved.resume(&loader)).await;
     let saved = saved.as_mut().expect("it has been resumed");
-    let outcome = store_topology(&loader, &mut rounds, saved, earlier, properties).await;
+    let outcome = store_topology(&loader, &mut rounds, saved, properties).await;
     agree(&mut rounds, outcome).await
-}
-
-/// Tells the other nodes of an error, and returns the one that all agree on.
-pub(crate) async fn agree<T>(rounds: &mut Rounds, outcome: Result<T>) -> Result<T> {
-    match outcome {
-        Ok(value) => Ok(value),
-        Err(error) => Err(rounds.abort(error).await),
-    }
 }
 
 async fn store_topology(
     loader: &Loader,
     rounds: &mut Rounds,
     saved: &mut SavedWork,
-    earlier: Option<&Earlier>,
     properties: oneshot::Sender<VertexTable>,
 ) -> Result<Summary> {
-    let SavedWork { edges, placement: backup, .. } = saved;
+    let stored_ids = match &loader.numbered {
+        Some(numbered) => StoredIds::fetch(loader, rounds, numbered).await?,
+        None => None,
+    };
+    saved.prepare(loader, stored_ids.as_ref().map(|ids| ids.numbered.digest))?;
+    let SavedWork { edges, placement: backup, held, digest, .. } = saved;
     if edges.rows() > 0 {
         loader.input.note_rows();
     }
     let contents = copies::compare(loader, rounds).await?;
     // The table fills the links while the cores read the edges. Nobody may want it any more, if the load is being stopped.
-    let (table, numbered) = VertexTable::new(loader);
+    let (table, tie_rows) = VertexTable::new(loader);
     let _ = properties.send(table);
     loader.reading(Table::Edges, edges.read(loader, rounds)).await?;
     debug!(rows = edges.rows(), "the edges are read");
     // A node that has read none is now sent those of the others.
     loader.input.note_rows();
-    if let Some(carry) = &loader.origins.carry {
-        carried::carry(loader, rounds, carry, edges).await?;
-        debug!("the rows of unchanged files are carried over");
-    }
     let counts = [edges.rows(), edges.self_loops()];
 
-    let tables = VertexTables::new(loader);
-    let ghosts = ghosts::register_sections(loader, rounds, edges, &tables).await?;
-    debug!("their ends are registered");
-    if !edges.are_worth_keeping(loader) {
-        edges.forget_ghosts();
-    }
-    let read_ids = vertex_ids::read(loader, rounds, &tables, &edges.findings);
-    let requests = loader.reading(Table::Vertices, read_ids).await?;
-    let recalled = match earlier {
-        Some(earlier) => Some((&earlier.record, kept::recall(loader, rounds, earlier, &tables).await?)),
-        None => None,
+    // An earlier snapshot's ids and segments are read by the nodes that build their shards, and are little work.
+    let has_no_past =
+        stored_ids.is_none() && loader.earlier.is_none() && loader.origins.inheritance.is_none();
+    let host = &if has_no_past { hosting::choose(loader, rounds, edges).await? } else { loader.clone() };
+    let (numbered, Directory { mut locations, ghosts, requests }, inherited) = match stored_ids {
+        Some(ids) => (ids.numbered.clone(), ids.recall(host, rounds, edges).await?, None),
+        None => number::number(host, rounds, edges, backup).await?,
     };
-    let (vertices, mut string_ids) = tables.rank(rounds).await?;
-    let mut graph = HashedGraph { vertices, edges, ghosts };
-    debug!("the vertices are ranked");
+    // The rows that a load has read beside inherited segments are not all of the graph.
+    let own_digest = inherited.is_none().then_some(numbered.digest);
+    let is_same = std::mem::replace(digest, own_digest).is_some_and(|it| Some(it) == own_digest);
+    let earlier_lists = held.take().filter(|_| is_same);
+    let lists = held.insert(HeldLists::resume(loader, earlier_lists));
 
-    let mut placement = None;
-    let mut kept_from = None;
-    let mut not_kept = None;
-    if let Some((record, places)) = recalled {
-        let kept = match places {
-            Ok(places) => kept::place(loader, rounds, &graph, record, places).await?,
-            Err(reason) => Err(reason),
-        };
-        kept_from = kept.is_ok().then_some(record);
-        not_kept = kept.as_ref().err().copied();
-        placement = kept.ok();
+    let numbering = Numbering::new(&numbered.sizes);
+    let rows = requests.reply(host, rounds, |local, ordinal| locations[local][ordinal]).await?;
+    let has_migrated = numbered.has_migrated;
+    if !has_migrated {
+        // An end's shard is then known, so its index is enough.
+        loader.workers.map(locations.iter_mut().zip(host.shards.local()), |(locations, &shard)| {
+            locations.iter_mut().for_each(|it| *it = numbering.index_in(shard, *it).into())
+        });
     }
-    if placement.is_none() {
-        placement = search(loader, rounds, &graph, backup).await?;
-    }
-    let mut weights = None;
-    let mut migrated = None;
-    if let Some(placement) = placement {
-        weights = Some(Weights::of(loader, rounds, &graph.vertices, &placement).await?);
-        migrated = migrate::migrate(loader, rounds, &graph.vertices, placement, string_ids.as_mut()).await?;
-        debug!("the vertices have migrated");
-    }
+    let is_wide = has_migrated && numbering.is_wide();
+    let ends = EndValues::locate(host, rounds, edges, ghosts, locations, is_wide).await?;
+    debug!("the ends are located");
+    loader.output.end_ids(own_digest.map(|_| &numbered));
 
-    let by_community = migrated.is_some();
-    let (numbering, rows, (block_edges, inside)) = match migrated {
-        Some(Migrated { numbering, locations }) => {
-            let location =
-                |local: usize, ordinal| locations[local][graph.vertices.rank(local, ordinal) as usize].into();
-            let rows = requests.reply(loader, rounds, location).await?;
-            let ends = graph.end_values(&loader.workers, |local, rank| locations[local][rank]);
-            drop(locations);
-            let locate = |_, location| numbering.locate(location);
-            let edges = blocks::shuffle(loader, rounds, &numbering, ends, locate).await?;
-            (numbering, rows, edges)
-        }
-        None => {
-            loader.workers.map(&mut graph.vertices.local, HashShard::rank_by_degree);
-            let numbering = Numbering::new(&graph.vertices.sizes);
-            let location = |local: usize, ordinal| {
-                numbering.location(loader.shards.local()[local], graph.vertices.rank(local, ordinal))
-            };
-            let rows = requests.reply(loader, rounds, location).await?;
-            store_hashed_ids(loader, &graph, string_ids.as_ref()).await?;
-            let ranks = graph.end_values(&loader.workers, |_, rank| rank as u32);
-            let edges =
-                blocks::shuffle(loader, rounds, &numbering, ranks, |shard, rank| (shard, rank)).await?;
-            (numbering, rows, edges)
-        }
-    };
+    let locate = |high, low| if has_migrated { numbering.locate(high, low) } else { (high, low) };
+    let (mut block_edges, inside) = blocks::shuffle(loader, rounds, &numbering, ends, locate, lists).await?;
     // A node that has failed to take some edges says so here, so either all go on to the properties or none.
     let [inside, all] = rounds.sum([inside, counts[0] - counts[1]]).await?;
     debug!("the edges have reached their blocks");
-    drop((graph, string_ids));
-    if !edges.are_worth_keeping(loader) {
-        edges.forget(loader);
+    held.take_if(|_| own_digest.is_none());
+    saved.make_room_for_shards(loader);
+    if saved.held.is_some() {
+        block_edges.keep();
     }
-    let _ = numbered.send(NumberedRows { numbering: numbering.clone(), locations: rows });
+    let edges = &saved.edges;
+    let Numbered { record, not_kept, not_placed, was_hurried, .. } = numbered;
+    let _ = tie_rows.send(NumberedRows { numbering: numbering.clone(), locations: rows });
 
     let origins = OriginPieces::new(loader);
-    let packed = blocks::store(loader, rounds, &numbering, block_edges, &origins).await?;
-    // Rows that are carried over lack the repeats within a file, which must not pass for decay. A share of no rows
+    let packed = blocks::store(loader, rounds, &numbering, block_edges, &origins, inherited.as_ref()).await?;
+    // Rows that are inherited lack the repeats within a file, which must not pass for decay. A share of no rows
     // is NaN, and is passed over.
     let shares_inside =
         [[inside, all], rounds.sum(origins.rows_inside()).await?].map(|[part, all]| part as f64 / all as f64);
@@ -177,51 +130,19 @@ async fn store_topology(
     origins.finish(&edges.findings).await?;
     let mut tallies = edges.findings.add_up(loader, rounds).await?;
     let contents = copies::note_contents(loader, &contents, &mut tallies).map(Box::new);
-    edges.forget_carried();
     let summary = summarise(loader, rounds, &numbering, counts, tallies, &packed).await?;
     debug!("the blocks are packed");
-    let placement = weights.filter(|_| by_community).map(|weights| match kept_from {
-        Some(record) => weights.kept(record),
-        None => weights.searched(inside),
-    });
-    // Only a lack of room keeps vertices from migrating.
-    let not_kept = not_kept.or(kept_from.filter(|_| !by_community).map(|_| NotKept::NoRoom));
-    Ok(Summary { by_community, placement, not_kept, contents, ..summary })
-}
-
-/// Searches for a placement, unless an earlier attempt has found one, and keeps it for the next attempt.
-async fn search(
-    loader: &Loader,
-    rounds: &mut Rounds,
-    graph: &HashedGraph<'_>,
-    backup: &mut Backup,
-) -> Result<Option<Placement>> {
-    let mut placement = backup.restore(loader, rounds, &graph.vertices).await?;
-    if placement.is_none() {
-        placement = partition::place(loader, rounds, graph).await?;
-    }
-    debug!(is_found = placement.is_some(), "the search for a placement has ended");
-    if let Some(placement) = &placement {
-        backup.save(loader, rounds, placement).await?;
-    }
-    Ok(placement)
-}
-
-/// Stores the ids of vertices that stay in their hash shards.
-async fn store_hashed_ids(
-    loader: &Loader,
-    graph: &HashedGraph<'_>,
-    string_ids: Option<&StringIds>,
-) -> Result<()> {
-    // One shard for each thread at a time, so that few pieces wait for the sink.
-    for some in Vec::from_iter(0..loader.local_shards()).chunks(loader.workers.threads()) {
-        let store = |&local: &usize| {
-            numbering::store_ids(loader, local, &graph.vertices.local[local].keys, string_ids)
-        };
-        loader.workers.map(some, store).into_iter().collect::<Result<()>>()?;
-        loader.output.flush().await?;
-    }
-    Ok(())
+    // A placement that is kept is still judged by the last search.
+    let placement = record.map(|record| if record.age == 0 { record.with_inside(inside) } else { record });
+    Ok(Summary {
+        by_community: placement.is_some(),
+        placement,
+        not_kept,
+        not_placed,
+        was_hurried,
+        contents,
+        ..summary
+    })
 }
 
 /// The barrier that ends the topology. `counts` has the rows and the self-loops that this node read.
@@ -246,11 +167,14 @@ async fn summarise(
                 pieces: stored.pieces,
                 bytes: stored.bytes,
                 id_bytes: stored.id_bytes,
+                key_bytes: stored.key_bytes,
                 chunks: 0,
                 row_pieces: stored.row_pieces,
                 row_bytes: stored.row_bytes,
                 origin_pieces: stored.origin_pieces,
                 origin_bytes: stored.origin_bytes,
+                block_bytes: stored.block_bytes,
+                merged_bytes: stored.merged_bytes,
             },
         )
     });
@@ -272,6 +196,8 @@ async fn summarise(
         by_community: false,
         placement: None,
         not_kept: None,
+        not_placed: None,
+        was_hurried: false,
         tallies,
         contents: None,
         shards: shards.into_iter().map(|(_, summary)| summary).collect(),

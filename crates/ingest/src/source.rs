@@ -106,8 +106,13 @@ impl Source {
 
     /// The origins of its edges. Their splits are numbered as here.
     pub fn origins(&self) -> Vec<Origin> {
+        self.origins_like(&[])
+    }
+
+    /// The same, with those of some `earlier` origins that have not changed.
+    pub fn origins_like(&self, earlier: &[(phantom_tables::Run, Identity)]) -> Vec<Origin> {
         let Self::Files(plan) = self else { return Vec::new() };
-        let mut origins = plan.origins();
+        let mut origins = plan.origins_like(earlier);
         for Origin { splits, .. } in &mut origins {
             *splits = plan.vertices.len() + splits.start..plan.vertices.len() + splits.end;
         }

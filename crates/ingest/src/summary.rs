@@ -2,9 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::origins::Tally;
-use crate::placement::kept::NotKept;
-use crate::placement::record::Record;
+use crate::records::origins::Tally;
+use crate::records::placement::{NotKept, NotPlaced, Record};
 
 /// What a load made. It is the same on all nodes.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -23,6 +22,10 @@ pub struct Summary {
     pub placement: Option<Record>,
     /// Why that of an earlier snapshot was not kept, if there was one to keep.
     pub not_kept: Option<NotKept>,
+    /// Why its vertices were placed by hash, if this load decided that.
+    pub not_placed: Option<NotPlaced>,
+    /// Whether its vertices were not placed, in this load or in one whose segments it has, while little work waited.
+    pub was_hurried: bool,
     /// One for each origin.
     pub tallies: Vec<Tally>,
     /// Those of the input, if its files were hashed.
@@ -46,6 +49,8 @@ pub struct ShardSummary {
     pub bytes: u64,
     /// The size of its string ids, if it has those.
     pub id_bytes: u64,
+    /// The size of its keys.
+    pub key_bytes: u64,
     /// How many chunks each of its properties is read in.
     pub chunks: u32,
     /// How many pieces its edge columns have.
@@ -56,4 +61,8 @@ pub struct ShardSummary {
     pub origin_pieces: u64,
     /// The size of those.
     pub origin_bytes: u64,
+    /// The size of the topology of the load's own segment, if it inherits others. Otherwise that is among the `bytes`.
+    pub block_bytes: u64,
+    /// The size of the topology of all those segments together, which is not stored.
+    pub merged_bytes: u64,
 }

@@ -5,18 +5,24 @@
 //! where the vertex of each of its rows is.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer};
-use phantom_format::columns::Column;
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Round, SpillBuffer, Turns};
 use phantom_tables::Chunk;
 
 use crate::budget::Portion;
+use crate::edges::batch_bytes;
 use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
 use crate::origins::Findings;
-use crate::reader::{self, ChunkId, SplitReader};
+use crate::reader::{self, ChunkId, Chunks, SplitReader};
 use crate::source::{Columns, Table};
 use crate::vertices::VertexTables;
 use crate::{checks, claims};
+
+/// A file's chunks are joined until they have so many ids for each shard, memory permitting. A message costs as much as dozens of ids.
+const IDS_A_SHARD: usize = 256;
+
+/// What a thread holds for each id of a chunk, beside its string.
+const BYTES_AN_ID: usize = 32;
 
 /// Requests that have yet to be answered.
 pub struct Requests {
@@ -33,21 +39,27 @@ pub struct RowLocations {
     replies: SpillBuffer,
 }
 
-/// Reads the ids, adds their vertices to `vertices`, which has the ends of all edges, and refuses an id that is repeated.
-/// Then it makes the plan's checks.
+/// Which vertices have rows. Its lists are by local shard, and end with the last such vertex.
+pub struct Listed {
+    /// By ordinal.
+    has_row: Vec<Vec<bool>>,
+    /// The words of each ordinal's [`claims`].
+    claimed: Vec<Vec<u32>>,
+}
+
+/// Reads the ids, adds their vertices to `vertices`, and refuses an id that is repeated.
 pub async fn read(
     loader: &Loader,
     rounds: &mut Rounds,
     vertices: &VertexTables<'_>,
-    findings: &Findings,
-) -> Result<Requests> {
-    let ends = vertices.sizes();
+) -> Result<(Requests, Listed)> {
     let round = ReadIds {
         loader,
         reader: SplitReader::new(loader.splits(Table::Vertices)),
         vertices,
         has_row: loader.for_each_local(),
         claimed: loader.for_each_local(),
+        turns: Turns::default(),
         requests: Requests {
             keys: loader.budget.spill_buffer(Portion::Small),
             received: loader.budget.spill_buffer(Portion::Small),
@@ -56,19 +68,32 @@ pub async fn read(
     rounds.run(&round).await?;
     let has_row = Vec::from_iter(round.has_row.into_iter().map(Mutex::into_inner));
     let claimed = Vec::from_iter(round.claimed.into_iter().map(Mutex::into_inner));
-    let words = claims::words(loader);
-    let describe = |local: usize, ordinal: usize| {
-        let tables = match words {
-            0 => u64::from(has_row[local][ordinal]),
-            _ => claims::tables(loader, &claimed[local][ordinal * words..][..words]),
+    Ok((round.requests, Listed { has_row, claimed }))
+}
+
+impl Listed {
+    /// Makes the plan's checks, once `vertices` has the ends of all edges.
+    pub async fn check(
+        self,
+        loader: &Loader,
+        rounds: &mut Rounds,
+        vertices: &VertexTables<'_>,
+        findings: &Findings,
+    ) -> Result<()> {
+        let Self { has_row, claimed } = self;
+        let ends = loader.map_local(|local| vertices.ends(local));
+        let words = claims::words(loader);
+        let describe = |local: usize, ordinal: usize| {
+            let tables = match words {
+                0 => u64::from(has_row[local][ordinal]),
+                _ => claims::tables(loader, &claimed[local][ordinal * words..][..words]),
+            };
+            (ends[local][ordinal], tables)
         };
-        // Ordinals are given in order of arrival, so the ends have the first.
-        (ordinal < ends[local], tables)
-    };
-    let of_shard = |local: usize| (0..has_row[local].len()).map(move |ordinal| describe(local, ordinal));
-    let own_ends = ends.iter().sum::<usize>() as u64;
-    checks::make(loader, rounds, findings, own_ends, || (0..has_row.len()).flat_map(of_shard)).await?;
-    Ok(round.requests)
+        let of_shard = |local: usize| (0..has_row[local].len()).map(move |ordinal| describe(local, ordinal));
+        let own_ends = ends.iter().flatten().filter(|&&is_end| is_end).count() as u64;
+        checks::make(loader, rounds, findings, own_ends, || (0..has_row.len()).flat_map(of_shard)).await
+    }
 }
 
 impl Requests {
@@ -126,18 +151,92 @@ fn by_hash_shard<T: Copy + Default>(
     Buckets::new(loader.shards.count(), &shards, items)
 }
 
+/// Some rows of the vertex table.
+struct Rows {
+    ids: IdList,
+    /// By word and row.
+    claims: Vec<Vec<u32>>,
+}
+
+/// The rows of one split, in joined chunks.
+struct JoinedChunks<'a> {
+    loader: &'a Loader,
+    split: usize,
+    chunks: Chunks,
+}
+
+impl<'a> JoinedChunks<'a> {
+    /// The ids come with the columns that several tables have.
+    fn open(loader: &'a Loader, split: usize) -> Self {
+        Self {
+            loader,
+            split,
+            chunks: reader::open(loader, split, Columns::With(&loader.source.join().shared)),
+        }
+    }
+
+    fn next_chunk(&mut self) -> Result<Option<Rows>> {
+        let Self { loader, split, .. } = *self;
+        match self.chunks.next().transpose()? {
+            None => Ok(None),
+            Some(Chunk::Vertices { ids, columns }) => {
+                let claims = claims::of_rows(loader, split, ids.len(), &columns);
+                Ok(Some(Rows { ids: IdList::of_split(loader, split, ids)?, claims }))
+            }
+            Some(_) => Err(loader.source.changed(split)),
+        }
+    }
+
+    fn next_rows(&mut self) -> Result<Option<Rows>> {
+        let loader = self.loader;
+        let Some(mut rows) = self.next_chunk()? else { return Ok(None) };
+        while rows.ids.len() < IDS_A_SHARD * loader.shards.count()
+            && 2 * (BYTES_AN_ID * rows.ids.len() + rows.ids.string_bytes()) < batch_bytes(loader)
+            && !loader.input.should_give_way()
+            && let Some(more) = self.next_chunk()?
+        {
+            rows.ids.append(more.ids);
+            rows.claims.iter_mut().zip(more.claims).for_each(|(word, more)| word.extend(more));
+        }
+        Ok(Some(rows))
+    }
+}
+
+impl Iterator for JoinedChunks<'_> {
+    type Item = Result<Rows>;
+
+    fn next(&mut self) -> Option<Result<Rows>> {
+        self.next_rows().transpose()
+    }
+}
+
 struct ReadIds<'a> {
     loader: &'a Loader,
-    reader: SplitReader,
+    reader: SplitReader<JoinedChunks<'a>>,
     vertices: &'a VertexTables<'a>,
     /// By local shard and ordinal.
     has_row: Vec<Mutex<Vec<bool>>>,
     /// By local shard, the words of each ordinal's [`claims`].
     claimed: Vec<Mutex<Vec<u32>>>,
+    turns: Turns,
     requests: Requests,
 }
 
 impl ReadIds<'_> {
+    fn receive(&self, from: usize, message: &mut FrameReader) -> Result<()> {
+        let local = self.loader.shards.recipient(message)?;
+        let (split, chunk): (usize, u64) = message.value()?;
+        let ids = IdList::read(self.loader, message)?;
+        let mut ordinals = Vec::with_capacity(ids.len());
+        self.vertices.add(local, &ids, |_, vertex| ordinals.push(vertex.ordinal()))?;
+
+        if let Some((row, reason)) = self.note_rows(local, &ordinals, message)? {
+            let file = self.loader.source.describe(split);
+            return Err(Error::Input(format!("{file}: the vertex id {} {reason}", ids.quote(row))));
+        }
+        self.requests.received.put(local as u64, &Frame::new((from, chunk)).numbers(ordinals.into_iter()))
+    }
+
     /// Notes that some vertices have a row, whose claims follow in the `message`. Returns the first row that clashes, and why.
     fn note_rows(
         &self,
@@ -167,26 +266,14 @@ impl ReadIds<'_> {
         }
         Ok(None)
     }
-
-    /// The ids come with the columns that several tables have.
-    fn next_chunk(&self) -> Result<Option<(ChunkId, IdList, Vec<Column>)>> {
-        let shared = Columns::With(&self.loader.source.join().shared);
-        match self.reader.next(|split| reader::open(self.loader, split, shared))? {
-            None => Ok(None),
-            Some((chunk, Chunk::Vertices { ids, columns })) => {
-                Ok(Some((chunk, IdList::of_split(self.loader, chunk.split, ids)?, columns)))
-            }
-            Some((chunk, _)) => Err(self.loader.source.changed(chunk.split)),
-        }
-    }
 }
 
 impl Round for ReadIds<'_> {
     type Total = ();
 
     fn produce(&self, outbox: &Outbox) -> Result<bool> {
-        let Some((chunk, ids, shared)) = self.next_chunk()? else { return Ok(false) };
-        let claims = claims::of_rows(self.loader, chunk.split, ids.len(), &shared);
+        let next = self.reader.next(|split| JoinedChunks::open(self.loader, split))?;
+        let Some((chunk, Rows { ids, claims })) = next else { return Ok(false) };
         let keys = &ids.hash_keys;
         self.requests.keys.put(chunk.list(), &Frame::default().numbers(keys.iter().copied()))?;
         let by_shard = by_hash_shard(self.loader, keys, 0usize..);
@@ -198,16 +285,6 @@ impl Round for ReadIds<'_> {
     }
 
     fn consume(&self, from: usize, message: &mut FrameReader) -> Result<()> {
-        let local = self.loader.shards.recipient(message)?;
-        let (split, chunk): (usize, u64) = message.value()?;
-        let ids = IdList::read(self.loader, message)?;
-        let mut ordinals = Vec::with_capacity(ids.len());
-        self.vertices.add(local, &ids, |_, vertex| ordinals.push(vertex.ordinal()))?;
-
-        if let Some((row, reason)) = self.note_rows(local, &ordinals, message)? {
-            let file = self.loader.source.describe(split);
-            return Err(Error::Input(format!("{file}: the vertex id {} {reason}", ids.quote(row))));
-        }
-        self.requests.received.put(local as u64, &Frame::new((from, chunk)).numbers(ordinals.into_iter()))
+        self.turns.consume(from, message, |from, message| self.receive(from, message))
     }
 }

@@ -1,11 +1,11 @@
 //! The vertices whose hash shards are on a node: key tables while they arrive, and then lists in order of rank.
 
 use parking_lot::Mutex;
-use phantom_bsp::{Gathered, Result};
+use phantom_bsp::{Error, Gathered, Result};
 use phantom_tables::Ids;
 
 use crate::budget::Portion;
-use crate::ids::{IdList, IdTable, KeyEntry, KeyOrder, KeyTable};
+use crate::ids::{IdList, IdTable, KeyEntry, KeyOrder, KeyTable, PrefixIndex, Shortener};
 use crate::loader::{Loader, Rounds};
 use crate::source::Table;
 use crate::string_ids::StringIds;
@@ -14,6 +14,8 @@ use crate::string_ids::StringIds;
 pub struct VertexTables<'a> {
     loader: &'a Loader,
     tables: Vec<Mutex<IdTable>>,
+    /// The ordinals of the vertices that some node has seen only in self-loops.
+    looped: Vec<Mutex<Vec<u32>>>,
 }
 
 /// One hash shard's vertices. Those with an edge have the first *ranks*, and both kinds are in [`KeyOrder`]. So ranks do not
@@ -38,9 +40,9 @@ pub struct Vertices {
 }
 
 impl Vertices {
-    #[inline]
-    pub fn rank(&self, local: usize, ordinal: usize) -> u32 {
-        self.local[local].ranks[ordinal]
+    /// By local shard, the keys in order of rank.
+    pub fn keys(&self) -> Vec<&[i64]> {
+        self.local.iter().map(|shard| &shard.keys[..]).collect()
     }
 }
 
@@ -54,7 +56,7 @@ impl<'a> VertexTables<'a> {
         let capacity = if capacity <= affordable { capacity } else { 0 };
         let tables = IdTable::several(loader, loader.local_shards(), capacity, &loader.workers);
         loader.budget.charge_vertex_bytes(tables.iter().map(IdTable::memory).sum());
-        Self { loader, tables: tables.into_iter().map(Mutex::new).collect() }
+        Self { loader, tables: tables.into_iter().map(Mutex::new).collect(), looped: loader.for_each_local() }
     }
 
     /// [`IdTable::add`] on one shard's table. Fails if the shard or the node now has too many vertices.
@@ -65,6 +67,43 @@ impl<'a> VertexTables<'a> {
         table.add(&ids.hash_keys, |row| ids.string(row), visit);
         self.loader.budget.resize_vertex_table(before, table.memory(), ids.strings.is_some())?;
         self.loader.check_shard_size(table.len())
+    }
+
+    /// Adds ends of edges, which have these `counts` of them. Each count gives way to its vertex's ordinal.
+    pub fn add_ends(&self, local: usize, ids: &IdList, counts: &mut [u32]) -> Result<()> {
+        if counts.len() != ids.len() {
+            return Err(Error::malformed());
+        }
+        let mut looped = Vec::new();
+        self.add(local, ids, |row, vertex| {
+            looped.extend((counts[row] == 0).then_some(vertex.ordinal()));
+            vertex.add(std::mem::replace(&mut counts[row], vertex.ordinal()))
+        })?;
+        self.note_looped(local, looped);
+        Ok(())
+    }
+
+    pub fn note_looped(&self, local: usize, ordinals: Vec<u32>) {
+        self.looped[local].lock().extend(ordinals);
+    }
+
+    /// Adds to the degrees of a shard's first vertices.
+    pub fn add_degrees(&self, local: usize, by_ordinal: &[u32]) {
+        self.tables[local].lock().add_counts(by_ordinal);
+    }
+
+    /// By ordinal, whether each vertex of a shard is the end of an edge or of a self-loop.
+    pub fn ends(&self, local: usize) -> Vec<bool> {
+        let table = self.tables[local].lock();
+        let mut are_ends = vec![false; table.len()];
+        table.entries().for_each(|entry| are_ends[entry.ordinal() as usize] = entry.count > 0);
+        self.looped[local].lock().iter().for_each(|&ordinal| are_ends[ordinal as usize] = true);
+        are_ends
+    }
+
+    /// Of the vertices that a shard has so far.
+    pub fn index(&self, local: usize, shortener: &Shortener) -> PrefixIndex {
+        PrefixIndex::new(&self.tables[local].lock(), shortener)
     }
 
     /// [`IdTable::find`] on one shard's table.
@@ -79,7 +118,7 @@ impl<'a> VertexTables<'a> {
 
     /// Ranks the vertices, once all have arrived. If their ids are strings, it first gives those their keys.
     pub async fn rank(self, rounds: &mut Rounds) -> Result<(Vertices, Option<StringIds>)> {
-        let Self { loader, tables } = self;
+        let Self { loader, tables, .. } = self;
         let mut keys = Vec::new();
         let mut strings = Vec::new();
         let mut degrees = Vec::new();
@@ -96,9 +135,9 @@ impl<'a> VertexTables<'a> {
             string_ids = Some(ids);
             keys = ranks;
         }
-        let local = loader.workers.map(keys.into_iter().zip(degrees), |(keys, degrees)| {
-            HashShard::new(keys, degrees, loader.shards.count())
-        });
+        let local = loader
+            .workers
+            .map(keys.into_iter().zip(degrees), |(keys, degrees)| HashShard::new(loader, keys, degrees));
         let own_sizes = loader.shards.local().iter().zip(&local).map(|(&shard, vertices)| {
             (shard, vertices.keys.len(), vertices.degrees.partition_point(|&degree| degree > 0))
         });
@@ -111,9 +150,13 @@ impl<'a> VertexTables<'a> {
 
 impl HashShard {
     /// Both lists are by ordinal.
-    fn new(keys: Vec<i64>, degrees: Vec<u32>, shards: usize) -> Self {
+    fn new(loader: &Loader, keys: Vec<i64>, degrees: Vec<u32>) -> Self {
         let linked = keys.iter().zip(&degrees).filter(|&(_, &degree)| degree > 0);
-        let order = KeyOrder::of(linked.map(|(&key, _)| key), shards);
+        let order = KeyOrder::of(
+            linked.map(|(&key, _)| key),
+            loader.shards.count(),
+            loader.source.rows_of(Table::Vertices),
+        );
         Self::sorted_by(keys, degrees, |key, degree| (u32::from(degree == 0), order.word(key)))
     }
 
@@ -141,7 +184,7 @@ impl HashShard {
     }
 
     /// A value for each vertex by ordinal, which is how ghosts name them, from its value by rank.
-    pub fn by_ordinal(&self, value: impl Fn(usize) -> u32) -> Vec<u32> {
+    pub fn by_ordinal<T>(&self, value: impl Fn(usize) -> T) -> Vec<T> {
         self.ranks.iter().map(|&rank| value(rank as usize)).collect()
     }
 }

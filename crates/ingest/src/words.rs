@@ -1,22 +1,26 @@
 //! Pairs of numbers as the words of a [`Sorter`], in which edges and arcs travel.
 
-use phantom_bsp::{Result, Sorter, SorterMemory};
+use std::sync::Arc;
+
+use phantom_bsp::{Result, Sorter, SorterMemory, SpillBuffer};
 
 use crate::budget::Portion;
 use crate::loader::{Loader, Rounds};
 
-/// A sorter to which this node adds about so many `words`. Those that come to it wait in a `portion` of its memory.
+/// A sorter to which this node adds about so many `words`. Those that come to it wait in `bands`, for which see [`SorterMemory`].
 pub async fn sorter<'a>(
     loader: &'a Loader,
     rounds: &mut Rounds,
     bins_a_shard: usize,
     words: u64,
-    portion: Portion,
+    bands: Arc<SpillBuffer>,
+    band_bits: Option<u32>,
 ) -> Result<Sorter<'a>> {
     let memory = SorterMemory {
         gathering: loader.budget.of(Portion::Small),
         sorting: loader.budget.of(Portion::Threads) / loader.workers.threads() / 2,
-        bands: loader.budget.spill_buffer(portion),
+        bands,
+        band_bits,
     };
     Sorter::new(rounds, &loader.shards, bins_a_shard, words, memory).await
 }

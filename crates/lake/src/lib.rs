@@ -4,10 +4,20 @@
 //! outages are as for any input. Both come to the same [`Table`]. No data file is opened here, and every call blocks.
 //!
 //! Whatever could change a table's rows and is not understood is an error.
+//!
+//! The formats' crates come with the feature `readers`. Without it a table is still recognised by its `names`, and is refused.
 
+// Much of `storage` and `positions` serves only the readers.
+#![cfg_attr(not(feature = "readers"), allow(dead_code))]
+
+#[cfg(not(feature = "readers"))]
+mod absent;
+#[cfg(feature = "readers")]
 mod delta;
+#[cfg(feature = "readers")]
 mod iceberg;
 mod logs;
+mod names;
 mod positions;
 mod storage;
 mod vectors;
@@ -20,10 +30,13 @@ use phantom_store::file::File;
 pub use roaring::RoaringTreemap as RowSet;
 use serde::{Deserialize, Serialize};
 
+pub use self::iceberg::find_in_catalogue;
 pub use self::logs::Log;
 use self::positions::SharedPositions;
 pub use self::storage::{Storage, path_of};
 pub use self::vectors::{read_inline_vector, read_vector};
+#[cfg(not(feature = "readers"))]
+use self::{absent as delta, absent as iceberg};
 
 /// One version of a table.
 #[derive(Clone)]
@@ -71,7 +84,7 @@ pub enum Type {
 /// One file of a table.
 #[derive(Clone, Default)]
 pub struct DataFile {
-    /// A path, or `s3://bucket/key`.
+    /// A path, or an object's URL.
     pub path: String,
     /// Its size, by the log.
     pub len: u64,

@@ -4,8 +4,11 @@ use phantom_format::columns::Kind;
 use phantom_store::Error;
 use phantom_store::file::File;
 
-use crate::delta::LOG_FOLDER;
+use crate::names::{HINT, LOG_FOLDER, delta_table_of, iceberg_table_of, is_metadata};
 use crate::{Reason, Storage, Table, Type, delta, iceberg};
+
+/// How often a log is read at most, if its writers spoil each reading.
+const MOST_READINGS: usize = 8;
 
 /// The logs that can be read.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -26,15 +29,15 @@ impl Log {
     /// That of the table at `path`, if there is one. `files` are all at or below it.
     pub fn at(path: &str, files: &[File]) -> Option<Self> {
         let mut below = files.iter().map(|file| file.below(path));
-        if delta::table_of(path).is_some() {
+        if delta_table_of(path).is_some() {
             return Some(Self::Delta);
         }
         let has_delta = below.clone().any(|below| below.split('/').next() == Some(LOG_FOLDER));
-        let is_metadata = |below: &str| match below.split_once('/') {
-            Some(("metadata", name)) => iceberg::is_metadata(name) && !name.contains('/'),
-            _ => below.is_empty() && iceberg::is_metadata(path),
+        let is_of_iceberg = |below: &str| match below.split_once('/') {
+            Some(("metadata", name)) => is_metadata(name) && !name.contains('/'),
+            _ => below.is_empty() && is_metadata(path),
         };
-        match (has_delta, below.any(is_metadata)) {
+        match (has_delta, below.any(is_of_iceberg)) {
             (true, true) => Some(Self::Both),
             (true, false) => Some(Self::Delta),
             (false, true) => Some(Self::Iceberg),
@@ -44,13 +47,44 @@ impl Log {
 
     /// The folder of the table at `path`, which may name its `_delta_log` or a file of its metadata.
     pub fn folder_of(path: &str) -> &str {
-        let of_metadata = || iceberg::table_of(path).filter(|_| iceberg::is_metadata(path));
-        delta::table_of(path).or_else(of_metadata).unwrap_or(path)
+        let of_metadata = || iceberg_table_of(path).filter(|_| is_metadata(path));
+        delta_table_of(path).or_else(of_metadata).unwrap_or(path)
     }
 
-    /// Reads one `version` of the table at `path`, or else the current one.
-    pub fn read(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Error> {
+    /// Reads one `version` of the table at `path`, or else the current one. The `storage` is left as that reading found it.
+    ///
+    /// Writers add to a log, replace its hints and clean it up, and take no lock that a reader could. So an error is held against
+    /// the table only if its log was the same before and after the reading that met it.
+    pub fn read(self, path: &str, version: Option<i64>, storage: &mut Storage) -> Result<Table, Error> {
         let path = path.trim_end_matches('/');
+        let folders = self.folders(path);
+        let mut before = Vec::new();
+        for _ in 1..MOST_READINGS {
+            let error = match self.read_once(path, version, storage) {
+                Err(error) if error.outage().is_none() => error,
+                outcome => return outcome,
+            };
+            match files_in(&folders, storage) {
+                Ok(after) if !are_same(&before, &after) => before = after,
+                _ => return Err(error),
+            }
+            *storage = storage.relisted(&folders, &before);
+        }
+        self.read_once(path, version, storage)
+    }
+
+    /// Those that say what is current. There are none if `path` names a file of metadata.
+    fn folders(self, path: &str) -> Vec<String> {
+        let names: &[&str] = match self {
+            Self::Delta => &[LOG_FOLDER],
+            Self::Iceberg if is_metadata(path) => &[],
+            Self::Iceberg => &["metadata"],
+            Self::Both => &[LOG_FOLDER, "metadata"],
+        };
+        names.iter().map(|name| format!("{}/{name}", Self::folder_of(path))).collect()
+    }
+
+    fn read_once(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Error> {
         let read = || match self {
             Self::Delta => delta::read(Self::folder_of(path), version, storage),
             Self::Iceberg => iceberg::read(path, version, storage),
@@ -73,6 +107,27 @@ impl Log {
         table.files.sort_by(|a, b| a.path.cmp(&b.path));
         Ok(table)
     }
+}
+
+/// All that is now in the `folders` of some logs.
+fn files_in(folders: &[String], storage: &Storage) -> Result<Vec<File>, Error> {
+    let mut files = Vec::new();
+    for folder in folders {
+        files.extend(storage.files_below(folder)?);
+    }
+    // A listing of a disk has no version of a hidden file.
+    let is_hint = |file: &&mut File| file.version.is_empty() && file.path.ends_with(HINT);
+    for hint in files.iter_mut().filter(is_hint) {
+        if let Some(found) = storage.files_below(&hint.path).unwrap_or_default().pop() {
+            *hint = found;
+        }
+    }
+    Ok(files)
+}
+
+fn are_same(before: &[File], after: &[File]) -> bool {
+    let is_same = |(a, b): (&File, &File)| a.path == b.path && a.is_same_version(b);
+    before.len() == after.len() && before.iter().zip(after).all(is_same)
 }
 
 fn read_both(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {

@@ -5,12 +5,11 @@ use std::path::{Component, Path, PathBuf};
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use phantom_store::file::File;
-use phantom_store::{Error, Walk};
+use phantom_store::{Cloud, Error, Walk};
 
 use crate::Reason;
-
-const S3: &str = "s3://";
 
 /// The most that one file of a log may have, if it is read whole. A coordinator does that, and has no limit that would stop it.
 pub(crate) const LARGEST_WHOLE: u64 = 128 << 20;
@@ -21,6 +20,8 @@ pub struct Storage(Arc<Shared>);
 
 struct Shared {
     listed: BTreeMap<PathBuf, File>,
+    /// The files that have been looked for, each in the version that was found first.
+    found: Mutex<BTreeMap<String, File>>,
     roots: Option<Vec<String>>,
     /// The first error of the store itself. The formats' crates would pass it on only as text.
     failure: OnceLock<Error>,
@@ -31,20 +32,31 @@ impl Storage {
     pub fn new(listed: Vec<File>, roots: Option<&[String]>) -> Self {
         let listed = listed.into_iter().filter(|file| !file.version.is_empty());
         let listed = listed.map(|file| (file.path.clone().into(), file)).collect();
-        Self(Arc::new(Shared { listed, roots: roots.map(Vec::from), failure: OnceLock::new() }))
+        let roots = roots.map(Vec::from);
+        Self(Arc::new(Shared { listed, found: Mutex::default(), roots, failure: OnceLock::new() }))
     }
 
-    /// The present version of the file at `path`.
+    /// A way to the same table that has yet to look for any file, and has these `files` as all that is in some `folders`.
+    pub(crate) fn relisted(&self, folders: &[String], files: &[File]) -> Self {
+        let is_elsewhere = |file: &&File| !folders.iter().any(|it| Path::new(&file.path).starts_with(it));
+        let listed = self.0.listed.values().filter(is_elsewhere).chain(files);
+        Self::new(listed.cloned().collect(), self.0.roots.as_deref())
+    }
+
+    /// The file at `path`, in the version that it had when it was first asked for.
     pub fn find(&self, path: &str) -> Result<File, Error> {
-        let listed = self.0.listed.get(Path::new(path)).cloned();
-        let found = match listed {
-            None => self.files_below(path)?.into_iter().find(|file| file.path == path),
-            listed => listed,
-        };
+        // An object appears whole. A file on a disk may have been listed before its writer had finished and committed it.
+        if let Some(object) = self.0.listed.get(Path::new(path)).filter(|file| file.stamp.is_none()) {
+            return Ok(object.clone());
+        }
+        if let Some(file) = self.0.found.lock().get(path) {
+            return Ok(file.clone());
+        }
+        let found = self.files_below(path)?.into_iter().find(|file| file.path == path);
         let mut file =
             found.ok_or_else(|| Error::at(path, "its table's log names it, but it is not there"))?;
         self.walk().confine(&mut file).map_err(|error| Error::at(path, error))?;
-        Ok(file)
+        Ok(self.0.found.lock().entry(path.to_owned()).or_insert(file).clone())
     }
 
     pub(crate) fn files_below(&self, path: &str) -> Result<Vec<File>, Error> {
@@ -107,12 +119,14 @@ impl Storage {
     }
 }
 
-/// A place as a log spells it, without any escapes, as a path or `s3://bucket/key`.
+/// A place as a log spells it, without any escapes, as a path or an object's URL.
 pub fn path_of(location: &str) -> Result<String, Reason> {
     match location.split_once(":/") {
         _ if location.starts_with('/') => Ok(location.to_owned()),
         Some(("file", path)) => Ok(format!("/{}", path.trim_start_matches('/'))),
-        Some(("s3" | "s3a" | "s3n", path)) => Ok(format!("{S3}{}", path.trim_start_matches('/'))),
-        _ => Err(format!("it names {location}, which is neither on a disk nor in S3").into()),
+        _ => Cloud::respell(location).ok_or_else(|| {
+            format!("it names {location}, which is not on a disk, nor in S3, Cloud Storage or Azure Storage")
+                .into()
+        }),
     }
 }

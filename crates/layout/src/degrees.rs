@@ -107,8 +107,8 @@ fn count_shard(shard: &Topology) -> (Pages<Degree>, u64) {
     let vertices = shard.vertices() as usize;
     let mut degrees = Pages::resident(vertices, vertices, &Workers::inline());
     for other in (0..shard.shards()).map(ShardId) {
-        for segment in shard.segments(other) {
-            segment.visit(|links| {
+        for strip in shard.strips(other) {
+            strip.visit(|links| {
                 add_neighbours(&mut degrees, links.rows, links.ways, Way::Out);
                 let mutual = links.ways.iter().filter(|&&way| way == Way::Both as u32).count();
                 let edges = (links.ways.len() + mutual) as u64;

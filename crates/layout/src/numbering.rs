@@ -5,14 +5,14 @@
 //! them: 64 vertices from each shard, 64 more from each, then 128, 256 and so on. Shards list their hubs first, so the
 //! node's hubs come early, while the communities behind them are seldom cut.
 //!
-//! Any node can work out any other's numbers. Shards differ a little in size, which leaves a few numbers unused.
+//! Any node can work out any other's numbers. A shard's last run is filled up to a whole 64, which leaves a few numbers unused.
 
 use std::ops::Range;
 
 use bytemuck::{Pod, Zeroable};
 use phantom_format::graph::ShardId;
 
-use crate::runs::{RunMap, SHORTEST_RUN};
+use crate::runs::{RunMap, SHORTEST_RUN, first_index, run_of};
 
 /// Which node computes on each shard during one epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -39,6 +39,7 @@ impl Address {
 /// The numbers of all masters of a snapshot, as one node sees them.
 pub struct Numbering {
     rank: usize,
+    masters: usize,
     /// By shard.
     sizes: Vec<u32>,
     /// By shard.
@@ -47,6 +48,8 @@ pub struct Numbering {
     shards: Vec<Vec<u32>>,
     /// By rank.
     interleavings: Vec<Interleaving>,
+    /// For each 64 masters here, the local shard and the index of the first.
+    words: Vec<(u32, u32)>,
 }
 
 /// Consecutive vertices of one shard that have consecutive numbers.
@@ -63,46 +66,58 @@ struct ShardLocation {
     local_shard: u32,
 }
 
-/// How one node interleaves its shards.
-#[derive(Clone, Copy)]
+/// How one node interleaves its shards. They have equal work, and may differ by a third in their vertices.
 pub(crate) struct Interleaving {
-    shards: u32,
-    /// The numbers that are set aside for each shard.
-    each: u32,
+    shards: usize,
+    /// The first number of each run, by run and then by local shard, and at last the end of all. A shard that has ended has
+    /// empty runs.
+    starts: Vec<usize>,
 }
 
 impl Interleaving {
-    /// How many numbers the node's masters take.
-    #[inline]
-    pub fn masters(self) -> usize {
-        self.shards as usize * self.each as usize
+    fn new(sizes: &[u32]) -> Self {
+        let runs = sizes.iter().max().map_or(0, |&largest| run_of(largest) + 1);
+        let mut starts = vec![0];
+        for run in 0..runs {
+            let (first, end) = (first_index(run) as usize, (SHORTEST_RUN as usize) << run);
+            for &size in sizes {
+                let filled = (size as usize).next_multiple_of(SHORTEST_RUN as usize);
+                starts.push(starts[starts.len() - 1] + filled.min(end).saturating_sub(first));
+            }
+        }
+        Self { shards: sizes.len(), starts }
     }
 
-    /// The first index of the run that holds an index, and the run's length.
+    /// How many numbers the node's masters take.
     #[inline]
-    fn run(self, index: u32) -> (u32, u32) {
-        let first = (1 << (index | 1).ilog2()) & !(SHORTEST_RUN - 1);
-        (first, first.max(SHORTEST_RUN).min(self.each - first))
+    pub fn masters(&self) -> usize {
+        self.starts[self.starts.len() - 1]
     }
 
     /// The number of the vertex at `index` in a local shard.
     #[inline]
-    pub fn master(self, local_shard: u32, index: u32) -> u32 {
-        let (first, length) = self.run(index);
-        first * self.shards + local_shard * length + (index - first)
+    pub fn master(&self, local_shard: u32, index: u32) -> u32 {
+        let run = run_of(index);
+        self.starts[run * self.shards + local_shard as usize] as u32 + (index - first_index(run))
     }
 
-    /// The inverse of [`master`](Self::master).
-    #[inline]
-    fn split(self, master: u32) -> (u32, u32) {
-        let (first, length) = self.run(master / self.shards);
-        let offset = master - first * self.shards;
-        (offset / length, first + offset % length)
+    /// The inverse of [`master`](Self::master), for every 64th number.
+    fn words(&self) -> Vec<(u32, u32)> {
+        let of_run = |(place, ends): (usize, &[usize])| {
+            let (local_shard, first) = ((place % self.shards) as u32, first_index(place / self.shards));
+            (first..first + (ends[1] - ends[0]) as u32).step_by(64).map(move |index| (local_shard, index))
+        };
+        self.starts.windows(2).enumerate().flat_map(of_run).collect()
     }
 
-    /// The numbers that are set aside for a local shard.
-    pub fn run_map(self, local_shard: u32) -> RunMap {
-        RunMap::new(self.each, |index| self.master(local_shard, index))
+    /// The numbers of a local shard.
+    pub fn run_map(&self, local_shard: u32) -> RunMap {
+        let runs = self.starts.windows(2).skip(local_shard as usize).step_by(self.shards);
+        let mut map = RunMap::default();
+        for (run, ends) in runs.take_while(|ends| ends[0] < ends[1]).enumerate() {
+            map.set(run, ends[0] as u32..ends[1] as u32);
+        }
+        map
     }
 }
 
@@ -116,12 +131,11 @@ impl Numbering {
             locations.push(ShardLocation { rank, local_shard: held.len() as u32 });
             held.push(shard as u32);
         }
-        let interleave = |held: &Vec<u32>| {
-            let largest = held.iter().map(|&shard| assignment.sizes[shard as usize]).max().unwrap_or(0);
-            Interleaving { shards: held.len() as u32, each: largest.next_multiple_of(SHORTEST_RUN) }
-        };
-        let interleavings = shards.iter().map(interleave).collect();
-        Self { rank, sizes: assignment.sizes.clone(), locations, shards, interleavings }
+        let sizes_of = |held: &Vec<u32>| Vec::from_iter(held.iter().map(|&it| assignment.sizes[it as usize]));
+        let interleavings = Vec::from_iter(shards.iter().map(|held| Interleaving::new(&sizes_of(held))));
+        let masters = interleavings[rank].masters();
+        let words = interleavings[rank].words();
+        Self { rank, masters, sizes: assignment.sizes.clone(), locations, shards, interleavings, words }
     }
 
     /// This node's rank.
@@ -137,7 +151,7 @@ impl Numbering {
     /// One more than the largest number that a master here could have.
     #[inline]
     pub fn masters(&self) -> usize {
-        self.interleaving(self.rank).masters()
+        self.masters
     }
 
     /// How many masters there are here.
@@ -180,8 +194,8 @@ impl Numbering {
     /// A master's local shard and index.
     #[inline]
     pub fn split(&self, master: usize) -> (usize, usize) {
-        let (local_shard, index) = self.interleaving(self.rank).split(master as u32);
-        (local_shard as usize, index as usize)
+        let (local_shard, first) = self.words[master / 64];
+        (local_shard as usize, first as usize + master % 64)
     }
 
     /// The address of a master here.
@@ -206,8 +220,8 @@ impl Numbering {
     }
 
     #[inline]
-    pub(crate) fn interleaving(&self, rank: usize) -> Interleaving {
-        self.interleavings[rank]
+    pub(crate) fn interleaving(&self, rank: usize) -> &Interleaving {
+        &self.interleavings[rank]
     }
 
     /// The rank of a shard's node, and which local shard it is there.
@@ -228,5 +242,43 @@ impl Numbering {
     /// The size of the snapshot's largest shard.
     pub(crate) fn largest_shard(&self) -> usize {
         self.sizes.iter().copied().max().unwrap_or(0) as usize
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn unequal_shards_leave_less_than_a_word_unused_each_and_every_number_leads_back_to_its_vertex() {
+        let sizes = vec![5000, 0, 64, 1, 3100, 4096];
+        let assignment = Assignment { ranks: vec![1; sizes.len()], sizes: sizes.clone(), nodes: 2 };
+        let [empty, numbering] = [0, 1].map(|rank| Numbering::new(&assignment, rank));
+        assert_eq!(empty.masters(), 0);
+        assert_eq!(numbering.masters(), 5056 + 64 + 64 + 3136 + 4096);
+        for (shard, &size) in sizes.iter().enumerate() {
+            for index in 0..size as usize {
+                let master = numbering.master(shard, index);
+                assert_eq!(numbering.split(master), (shard, index));
+                assert_eq!(empty.locate(numbering.address(master)), (1, master));
+            }
+        }
+    }
+
+    #[test]
+    fn the_last_of_five_billion_vertices_are_found_from_another_node() {
+        const SHARDS: u32 = 1000;
+        const SIZE: usize = 5_000_000;
+        let ranks = Vec::from_iter((0..SHARDS).map(|shard| shard % 125));
+        let assignment = Assignment { ranks, sizes: vec![SIZE as u32; SHARDS as usize], nodes: 125 };
+        assert!(assignment.check().is_ok());
+        let [first, last] = [0, 124].map(|rank| Numbering::new(&assignment, rank));
+        assert_eq!(last.vertices(), 8 * SIZE);
+        for (shard, index) in [(0, 0), (0, SIZE - 1), (7, 0), (7, SIZE - 1)] {
+            let master = last.master(shard, index);
+            let address = last.address(master);
+            assert!(first.is_valid(address) && address.0 < 1 << Address::BITS);
+            assert_eq!(first.locate(address), (124, master));
+        }
     }
 }

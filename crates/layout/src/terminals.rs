@@ -38,12 +38,18 @@ impl Terminals {
     /// Calls `visit` with each of some terminals and its master.
     #[inline(always)]
     pub fn for_each(&self, terminals: Range<usize>, mut visit: impl FnMut(usize, Entry)) {
-        let mut terminal = terminals.start;
+        self.for_runs(terminals, |first, masters| {
+            masters.iter().zip(first..).for_each(|(&master, terminal)| visit(terminal, master));
+        });
+    }
+
+    /// The same for many at a time: the first of some consecutive terminals, and their masters.
+    #[inline]
+    pub fn for_runs(&self, terminals: Range<usize>, mut visit: impl FnMut(usize, &[Entry])) {
+        let mut first = terminals.start;
         self.0.scan(terminals, |masters| {
-            for &master in masters {
-                visit(terminal, Entry(master));
-                terminal += 1;
-            }
+            visit(first, bytemuck::cast_slice(masters));
+            first += masters.len();
             ControlFlow::Continue(())
         });
     }

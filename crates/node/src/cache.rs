@@ -7,10 +7,11 @@
 
 use std::any::Any;
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
-use phantom_format::graph::Piece;
+use phantom_format::graph::{Piece, Ranking};
 use phantom_protocol::{CutBlob, RunId};
 use phantom_storage::Object;
 
@@ -19,30 +20,48 @@ use phantom_storage::Object;
 pub enum Key {
     /// A decoded piece.
     Column(u32, Piece),
-    /// The vertices' keys.
-    Keys(u32),
+    /// A decoded piece of the segment with this place.
+    Source(u32, usize, Piece),
+    /// The rows of all segments together.
+    MergedRows(u32),
+    /// The index of the vertices' keys or string ids, whichever this piece holds.
+    IdIndex(u32, Piece),
     /// A decoded part of an output.
     Result(u32, Object),
+    /// The same, as it is stored.
+    StoredResult(u32, Object),
+    /// The best rows of such a part.
+    Leading(u32, Object, Ranking),
     /// A blob that was made for a client.
     Cut(u32, CutBlob),
     /// Which vertices are in each chunk.
     Order(u32),
     /// The vertices that pass the filter with this digest.
     Verdicts(u32, [u8; 32]),
+    /// The rows at each of its vertices.
+    Timelines(u32),
     /// The numbering of the edges of the layout with this digest.
     EdgeOrder([u8; 32]),
     /// The numbers beside that layout's lists.
     EdgeNumbers([u8; 32]),
+    /// Copies of the rows that the peers of that layout hold of its blocks.
+    Copies([u8; 32]),
+    /// A counter of the bytes that those would have saved.
+    ValuesReceived([u8; 32]),
+    /// A counter of the jobs that have aggregated its rows.
+    Sweeps,
     /// What is left of that layout by the filters with the second digest.
     Derived([u8; 32], [u8; 32]),
 }
 
-/// The spare tier may take so many times the bytes that are set aside.
-const SPARE: u64 = 8;
+/// The spare tier may take one in so many bytes of the node's memory, or so many times what is set aside if that has no limit.
+const SPARE_ONE_IN: u64 = 4;
+const SPARE_IF_UNLIMITED: u64 = 8;
 
 /// Each tier evicts what was used longest ago.
 pub struct Cache {
     limit: u64,
+    spare_limit: u64,
     set_aside: Mutex<State>,
     spare: Mutex<State>,
 }
@@ -69,8 +88,15 @@ struct Entry {
 }
 
 impl Cache {
-    pub fn new(limit: u64) -> Self {
-        Self { limit, set_aside: Mutex::default(), spare: Mutex::default() }
+    /// So many bytes are set aside for it, of a node with so much `memory`.
+    pub fn new(limit: u64, memory: Option<u64>) -> Self {
+        let spare_limit = memory.map_or(SPARE_IF_UNLIMITED * limit, |memory| memory / SPARE_ONE_IN);
+        Self { limit, spare_limit, set_aside: Mutex::default(), spare: Mutex::default() }
+    }
+
+    /// The most that the spare tier holds.
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare_limit
     }
 
     pub fn get<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key) -> Option<Arc<T>> {
@@ -82,11 +108,20 @@ impl Cache {
         self.set_aside.lock().put((snapshot, key), value, bytes, self.limit, |_| true);
     }
 
+    /// A number that starts at 0, and does so again whenever it has been dropped.
+    pub fn counter(&self, snapshot: RunId, key: Key) -> Arc<AtomicU64> {
+        self.get(snapshot, key.clone()).unwrap_or_else(|| {
+            let counter = Arc::default();
+            self.share(snapshot, key, Arc::clone(&counter), 0);
+            counter
+        })
+    }
+
     /// As [`put`](Self::put), in the spare tier. The value is also found for as long as anyone holds it, however large it is.
     pub fn share<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
         let weak: Weak<T> = Arc::downgrade(&value);
         let mut spare = self.spare.lock();
-        spare.put((snapshot, key.clone()), value, bytes, SPARE * self.limit, |_| true);
+        spare.put((snapshot, key.clone()), value, bytes, self.spare_limit, |_| true);
         spare.in_use.retain(|_, other| other.strong_count() > 0);
         spare.in_use.insert((snapshot, key), weak);
     }
@@ -95,8 +130,8 @@ impl Cache {
     /// if nothing of its own snapshot has to make room.
     pub fn offer<T: Send + Sync + 'static>(&self, snapshot: RunId, key: Key, value: Arc<T>, bytes: usize) {
         // Work that finds the memory nearly full does without what would make it quicker.
-        if phantom_runtime::memory::has_to_spare(bytes + (SPARE * self.limit) as usize) {
-            self.spare.lock().put((snapshot, key), value, bytes, SPARE * self.limit, |of| of != snapshot);
+        if phantom_runtime::memory::has_to_spare(bytes + self.spare_limit as usize) {
+            self.spare.lock().put((snapshot, key), value, bytes, self.spare_limit, |of| of != snapshot);
         }
     }
 
@@ -173,7 +208,7 @@ mod tests {
 
     #[test]
     fn what_was_used_longest_ago_makes_room() {
-        let cache = Cache::new(3000);
+        let cache = Cache::new(3000, None);
         let key = |name: &str| Key::Order(name.as_bytes()[0].into());
         cache.put(RunId(1), key("a"), Arc::new(1), 1000);
         cache.put(RunId(1), key("b"), Arc::new(2), 1000);
@@ -186,7 +221,7 @@ mod tests {
 
     #[test]
     fn a_scan_that_does_not_fit_keeps_its_start_until_another_snapshot_is_scanned() {
-        let cache = Cache::new(1000);
+        let cache = Cache::new(1000, None);
         for snapshot in [RunId(1), RunId(2)] {
             (0..4).for_each(|at| cache.offer(snapshot, Key::Order(at), Arc::new(at), 3000));
             let kept = [0, 1, 2, 3].map(|at| cache.get::<u32>(snapshot, Key::Order(at)).is_some());
@@ -196,7 +231,7 @@ mod tests {
 
     #[test]
     fn what_is_too_large_to_keep_is_shared_while_it_is_held() {
-        let cache = Cache::new(3000);
+        let cache = Cache::new(3000, None);
         let held = Arc::new(1);
         cache.share(RunId(1), Key::Order(0), held.clone(), 50_000);
         assert!(cache.get::<i32>(RunId(1), Key::Order(0)).is_some());

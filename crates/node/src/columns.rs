@@ -13,7 +13,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_filter::Verdicts;
 use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::{
-    Order, Part, Piece, ResultColumn, Series, decode_column, decode_keys, read_column,
+    Malformed, Order, Part, Piece, ResultColumn, Series, decode_column, decode_keys, read_column,
 };
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
 use phantom_runtime::memory::with_room;
@@ -22,6 +22,7 @@ use phantom_storage::Object;
 use crate::allowance::Allowance;
 use crate::cache::Key;
 use crate::context::Context;
+use crate::id_index::IdIndex;
 use crate::reshape::ShardColumn;
 
 /// How many pieces are asked of the disk, or of another node, before the first has come.
@@ -89,39 +90,58 @@ impl ShardColumns<'_> {
 
     /// Finds those of the `wanted` string ids that are in this shard, as their positions in the list and their indices.
     pub async fn locate(&self, wanted: &[String]) -> Result<Vec<(usize, u32)>, Fault> {
+        self.find(Piece::IDS, wanted, |id| Value::String(id.as_bytes())).await
+    }
+
+    /// The same for keys.
+    pub async fn find_keys(&self, wanted: &[i64]) -> Result<Vec<(usize, u32)>, Fault> {
+        self.find(Piece::KEYS, wanted, |&key| Value::Int(key)).await
+    }
+
+    async fn find<T: Sync>(
+        &self,
+        piece: Piece,
+        wanted: &[T],
+        value: fn(&T) -> Value,
+    ) -> Result<Vec<(usize, u32)>, Fault> {
         if wanted.is_empty() {
             return Ok(Vec::new());
         }
-        let positions: BTreeMap<_, _> = wanted.iter().map(String::as_bytes).zip(0..).collect();
-        let ids = self.ids().await?;
-        let found = ids.iter().zip(0..).filter_map(|(id, index)| match id {
-            Value::String(id) => Some((*positions.get(id)?, index)),
-            _ => None,
-        });
-        Ok(found.collect())
+        let mut ids = None;
+        let index = match self.cached(Key::IdIndex(self.route.shard, piece)) {
+            Some(index) => index,
+            None => {
+                let ids = ids.insert(self.column(piece).await?);
+                self.keep_index(piece, IdIndex::new(ids.len(), || ids.iter()))
+            }
+        };
+        let candidates = |(position, id)| index.candidates(value(id)).map(move |index| (position, index));
+        let mut found = Vec::from_iter(wanted.iter().enumerate().flat_map(candidates));
+        if !found.is_empty() {
+            let ids = match ids {
+                Some(ids) => ids,
+                None => self.column(piece).await?,
+            };
+            found.retain(|&(position, index)| ids.get(index as usize) == value(&wanted[position]));
+        }
+        found.sort_unstable_by_key(|&(_, index)| index);
+        Ok(found)
+    }
+
+    /// Keeps the index of the keys or the string ids, whichever a piece holds.
+    pub fn keep_index(&self, piece: Piece, index: IdIndex) -> Arc<IdIndex> {
+        let bytes = index.size();
+        self.keep(Key::IdIndex(self.route.shard, piece), index, bytes)
     }
 
     /// The user's ids, in index order.
     pub async fn ids(&self) -> Result<Arc<Column>, Fault> {
-        if self.snapshot.text_ids {
-            self.column(Piece::IDS).await
-        } else {
-            Ok(Column::ints(self.keys().await?).into())
-        }
+        self.column(if self.snapshot.text_ids { Piece::IDS } else { Piece::KEYS }).await
     }
 
     /// The vertices' keys, in index order.
-    pub async fn keys(&self) -> Result<Vec<i64>, Fault> {
-        Ok(decode_keys(&self.piece(Piece::KEYS).await?)?)
-    }
-
-    /// The same, for a question that comes again and again.
-    pub async fn kept_keys(&self) -> Result<Arc<Vec<i64>>, Fault> {
-        let key = Key::Keys(self.route.shard);
-        match self.cached(key.clone()) {
-            Some(keys) => Ok(keys),
-            None => Ok(self.keep(key, self.keys().await?, self.vertices() * size_of::<i64>())),
-        }
+    pub async fn keys(&self) -> Result<Arc<Column>, Fault> {
+        self.column(Piece::KEYS).await
     }
 
     /// The shard's part of a job's output.
@@ -138,6 +158,22 @@ impl ShardColumns<'_> {
         }
         let bytes = has_row.len() / 4 + columns.iter().map(|it| it.column.memory()).sum::<usize>();
         Ok(self.keep(key, ShardResult::new(output, has_row, columns), bytes))
+    }
+
+    /// The row of the vertex at `index` in a job's output, if it has one. A night's decoded results would not fit the cache, so the part is
+    /// kept as it is stored.
+    pub async fn result_row(&self, output: Object, index: u32) -> Result<Option<Vec<ResultColumn>>, Fault> {
+        let key = Key::StoredResult(self.route.shard, output);
+        let bytes: Arc<Bytes> = match self.cached(key.clone()) {
+            Some(bytes) => bytes,
+            None => {
+                let bytes =
+                    self.node.replicas.fetch(output.blob(self.route.shard, 0), &self.route.sources).await?;
+                self.node.cache.offer(self.snapshot.id, key, Arc::new(bytes.clone()), bytes.len());
+                bytes.into()
+            }
+        };
+        Ok(with_room(size_of::<u64>() * self.vertices(), || Part::decode_row(&bytes, index as usize))?)
     }
 
     /// One property of the vertices in one of the [`chunks`](Self::chunks).
@@ -228,7 +264,15 @@ impl ShardColumns<'_> {
     }
 
     /// Where each vertex's properties are.
-    pub async fn order(&self) -> Result<Order, Fault> {
+    pub async fn order(&self) -> Result<Arc<Order>, Fault> {
+        let key = Key::Column(self.route.shard, Piece::ORDER);
+        match self.cached(key.clone()) {
+            Some(order) => Ok(order),
+            None => Ok(self.keep(key, self.stored_order().await?, self.vertices() * size_of::<u32>())),
+        }
+    }
+
+    async fn stored_order(&self) -> Result<Order, Fault> {
         Ok(Order::decode(&self.piece(Piece::ORDER).await?)?)
     }
 
@@ -238,12 +282,12 @@ impl ShardColumns<'_> {
         if let Some(chunks) = self.cached(key.clone()) {
             return Ok(chunks);
         }
-        let chunks = self.order().await?.chunks();
+        let chunks = self.stored_order().await?.chunks();
         let bytes = chunks.iter().map(|indices| size_of_val(&**indices)).sum();
         Ok(self.keep(key, chunks, bytes))
     }
 
-    /// A stored column, or a chunk of one.
+    /// The keys, a stored column, or a chunk of one.
     async fn column(&self, piece: Piece) -> Result<Arc<Column>, Fault> {
         self.decode(self.read(piece).await?)
     }
@@ -258,7 +302,7 @@ impl ShardColumns<'_> {
     fn decode(&self, read: Read) -> Result<Arc<Column>, Fault> {
         let (piece, column) = match read {
             Read::Decoded(column) => return Ok(column),
-            Read::Stored(piece, stored) => (piece, with_room(stored.len(), || decode_column(&stored))?),
+            Read::Stored(piece, stored) => (piece, decode_piece(piece, &stored)?),
         };
         let bytes = column.memory();
         Ok(self.keep(Key::Column(self.route.shard, piece), column, bytes))
@@ -269,6 +313,9 @@ impl ShardColumns<'_> {
             && let Some((chunk, column)) = Piece::reshaped_at(number)
         {
             return self.node.reshaping.chunk(self.part_of(column), chunk).await;
+        }
+        if is_merged(self.snapshot, piece) {
+            return Box::pin(self.merged_piece(piece)).await;
         }
         let blob = Snapshot::blob(self.snapshot.id, self.route.shard, piece);
         Ok(self.node.replicas.fetch(blob, &self.route.sources).await?)
@@ -287,7 +334,26 @@ impl ShardColumns<'_> {
     }
 }
 
+/// The column that a piece of keys, of string ids or of a property holds.
+pub fn decode_piece(piece: Piece, stored: &[u8]) -> Result<Column, Malformed> {
+    with_room(stored.len(), || match piece {
+        Piece::KEYS => decode_keys(stored).map(Column::ints),
+        _ => decode_column(stored),
+    })
+}
+
+/// The numbers in a column of [keys](ShardColumns::keys).
+pub fn numbers_of(keys: &Column) -> &[i64] {
+    let Column::Int(keys) = keys else { unreachable!("keys are integers") };
+    keys.values()
+}
+
 /// Stands for a filter in the cache, where a long `IN` list would otherwise be kept once for each shard.
 fn digest(filter: &str) -> [u8; 32] {
     blake3::hash(filter.as_bytes()).into()
+}
+
+/// Whether a piece of this snapshot has to be [made](ShardColumns::merged_piece).
+pub fn is_merged(snapshot: &Snapshot, piece: Piece) -> bool {
+    !snapshot.inherited.is_empty() && (piece == Piece::TOPOLOGY || piece.place().0 == Series::Rows)
 }

@@ -16,15 +16,17 @@ use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::backlog::Backlogs;
 use crate::cache::Cache;
-use crate::health::LongestStall;
+use crate::health::processor::LongestStall;
 use crate::keeping::Keeping;
-use crate::kept_layouts::KeptLayouts;
+use crate::layouts::Layouts;
 use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
+use crate::open_shards::OpenShards;
 use crate::outlet::Destinations;
 use crate::questions::Questions;
 use crate::reshape::Reshaping;
 use crate::running::{ComputingRuns, StoppedRuns};
+use crate::timelines::builds::TimelineBuilds;
 use crate::witness::Witness;
 
 /// One node's settings.
@@ -73,10 +75,12 @@ pub struct Context {
     pub replicas: Replicas,
     pub workers: Workers,
     pub cache: Cache,
+    pub timeline_builds: TimelineBuilds,
     pub backlogs: Backlogs,
     pub reshaping: Reshaping,
     pub open_loads: OpenLoads,
-    pub kept_layouts: KeptLayouts,
+    pub open_shards: OpenShards,
+    pub layouts: Layouts,
     pub layouts_built: AtomicU64,
     pub input_turns: Mounts,
     pub destinations: Destinations,
@@ -123,10 +127,12 @@ impl Context {
         Ok(Self {
             mesh: Mesh::new(network.clone(), mesh_config),
             replicas: Replicas::new(store.clone(), config.address.clone(), client.clone()),
-            cache: Cache::new(shares.cache),
+            cache: Cache::new(shares.cache, config.memory),
+            timeline_builds: TimelineBuilds::default(),
             backlogs: Backlogs::default(),
             reshaping: Reshaping::new(shares, workers.threads()),
             open_loads: OpenLoads::default(),
+            open_shards: OpenShards::default(),
             destinations: Destinations::new(&workers),
             input_turns: workers.mount_turns(),
             computing_runs: ComputingRuns::default(),
@@ -138,7 +144,7 @@ impl Context {
             is_ready: AtomicBool::default(),
             witness: Witness::new(),
             keeping: Keeping::default(),
-            kept_layouts: KeptLayouts::default(),
+            layouts: Layouts::default(),
             layouts_built: AtomicU64::default(),
             is_leaving: Default::default(),
             has_refused_a_checkpoint: AtomicBool::default(),

@@ -4,14 +4,15 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_api::{Error, ErrorKind, Result};
-use phantom_format::columns::Bitmap;
-use phantom_format::graph::{Malformed, Part, Piece, decode_column, decode_keys, encode_keys};
+use phantom_format::columns::{Bitmap, Column, Kind};
+use phantom_format::graph::{Malformed, Part, Piece, encode_keys};
 use phantom_protocol::{CutBlob, RunId, Snapshot};
 use phantom_runtime::checksum;
 use phantom_runtime::memory::{Precedence, with_room};
 use tokio::sync::Semaphore;
 
 use crate::cache::Key;
+use crate::columns::{decode_piece, numbers_of};
 use crate::context::Context;
 
 /// Each takes a thread, and a shard's ids in memory that nobody has promised it.
@@ -40,17 +41,31 @@ async fn make(node: Arc<Context>, CutBlob { whole, part }: CutBlob) -> Result<Ve
         return Ok(Part { rows: Bitmap::ones(rows.count()), columns }.encode());
     }
     drop(columns);
-    let check_length =
-        |length| (length == rows.len()).then_some(()).ok_or(Malformed::Invalid("it is of another shard"));
-    let stored = read(whole).await?;
-    if whole == Snapshot::blob(RunId(whole.object.run), whole.shard, Piece::KEYS) {
-        let keys = with_room(size_of::<i64>() * rows.len(), || decode_keys(&stored)).map_err(damaged)?;
-        check_length(keys.len()).map_err(damaged)?;
-        return Ok(encode_keys(&Vec::from_iter(rows.iter().map(|index| keys[index]))));
+    let is_keys = whole == Snapshot::blob(RunId(whole.object.run), whole.shard, Piece::KEYS);
+    if rows.count() == 0 {
+        return Ok(if is_keys { encode_keys(&[]) } else { Column::new(Kind::Text).encode() });
     }
-    let ids = with_room(stored.len(), || decode_column(&stored)).map_err(damaged)?;
-    check_length(ids.len()).map_err(damaged)?;
-    Ok(with_room(2 * ids.memory(), || ids.take(rows.iter().map(|index| Some(index as u32))).encode()))
+    let piece = if is_keys { Piece::KEYS } else { Piece::IDS };
+    if whole != Snapshot::blob(RunId(whole.object.run), whole.shard, piece) {
+        return Err(damaged(Malformed::Invalid("it holds no ids")));
+    }
+    let (snapshot, key) = (RunId(whole.object.run), Key::Column(whole.shard, piece));
+    let ids = match node.cache.get::<Column>(snapshot, key.clone()) {
+        Some(ids) => ids,
+        None => {
+            let ids = Arc::new(decode_piece(piece, &read(whole).await?).map_err(damaged)?);
+            node.cache.put(snapshot, key, ids.clone(), ids.memory());
+            ids
+        }
+    };
+    if ids.len() != rows.len() {
+        return Err(damaged(Malformed::Invalid("it is of another shard")));
+    }
+    let indices = rows.iter().map(|index| Some(index as u32));
+    let ids = with_room(2 * ids.memory() * rows.count().div_ceil(64) / rows.len().div_ceil(64), || {
+        ids.take(indices)
+    });
+    Ok(if is_keys { encode_keys(numbers_of(&ids)) } else { ids.encode() })
 }
 
 fn damaged(error: Malformed) -> Error {

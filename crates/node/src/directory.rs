@@ -148,8 +148,9 @@ async fn name_in_shard(
     wanted: &[i64],
     allowance: &mut Allowance,
 ) -> Result<Named, Fault> {
+    let found = shard.find_keys(wanted).await?.into_iter();
     let (indices, keys): (Vec<u32>, Vec<i64>) =
-        (0..).zip(shard.keys().await?).filter(|(_, key)| wanted.binary_search(key).is_ok()).unzip();
+        found.map(|(position, index)| (index, wanted[position])).unzip();
     let ids = if keys.is_empty() {
         Column::new(Kind::Text)
     } else {

@@ -2,7 +2,7 @@
 //!
 //! A file is written one row group at a time, and each of those one column at a time. So a table of hundreds of results
 //! takes no more memory than one of a single result. If properties are wanted, rows go in the order in which those are
-//! stored, so that each chunk is read once.
+//! stored, so that each chunk is read once. A result that is not keyed by vertex is joined with nothing, and goes batch by batch.
 
 use std::io;
 use std::sync::Arc;
@@ -10,8 +10,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::future::try_join_all;
 use phantom_format::columns::{Bitmap, Column, Field, Kind, decimal};
-use phantom_format::graph::ResultColumn;
-use phantom_protocol::{Event, Export, ExportFile, ExportPlan, ExportTable, Fault};
+use phantom_format::graph::{ResultColumn, RowBatch};
+use phantom_protocol::{Event, Export, ExportFile, ExportPlan, ExportTable, ExportedResult, Fault};
 use phantom_publish::output::LABEL_KEY;
 use phantom_runtime::memory::with_room;
 use phantom_storage::Object;
@@ -70,6 +70,11 @@ async fn stage(
     let route = order.routes.iter().find(|route| route.shard == file.shard).expect("each file has a route");
     let shard = ShardColumns { node: &run.node, snapshot: &order.plan.snapshot, route, sharing: false };
     let table = &order.plan.tables[file.table as usize];
+    if let [result] = &table.results[..]
+        && let Some(&pieces) = result.pieces.get(file.shard as usize)
+    {
+        return stage_pieces(run, &shard, table, result, pieces).await;
+    }
     let kept = latest_ids.take().filter(|&(of_shard, _)| of_shard == file.shard);
     let ids = match kept {
         Some((_, ids)) => ids,
@@ -90,6 +95,36 @@ async fn stage(
     rows.write_all(&mut writer).await?;
     writer.finish().map_err(|error| rows.cannot_write(error))?;
     rows.outlet.commit().await.map_err(|error| cannot_write(&rows.shard, table, error))
+}
+
+/// Stages the file of a shard that has so many `pieces` of a result.
+async fn stage_pieces(
+    run: &Run,
+    shard: &ShardColumns<'_>,
+    table: &ExportTable,
+    result: &ExportedResult,
+    pieces: u32,
+) -> Result<(), Fault> {
+    let route = shard.route;
+    let failed = |error| cannot_write(shard, table, error);
+    let mut outlet =
+        run.node.destinations.stage(&table.folder, route.shard, run.id.0).await.map_err(failed)?;
+    let mut writer = None;
+    for piece in 0..pieces {
+        let piece =
+            run.node.replicas.fetch(result.output.blob(route.shard, piece.into()), &route.sources).await?;
+        for batch in RowBatch::all_in(&piece) {
+            let (fields, columns) = batch?.into_table(&result.names)?;
+            let open = writer.take().map_or_else(|| ParquetWriter::for_result(outlet.buffer(), &fields), Ok);
+            let bytes = columns.iter().map(Column::memory).sum();
+            with_room(bytes, || writer.insert(open?).write(columns)).map_err(failed)?;
+            outlet.drain().await.map_err(failed)?;
+        }
+    }
+    let mut writer = writer.ok_or_else(|| Fault::Unreadable("a shard of a result has no piece".into()))?;
+    writer.annotate(LABEL_KEY, &table.label);
+    writer.finish().map_err(failed)?;
+    outlet.commit().await.map_err(failed)
 }
 
 /// A shard's ids. Rows are joined by position, so it fails unless every snapshot of the plan has the same.
@@ -132,7 +167,9 @@ impl Rows<'_> {
         for exported in &self.table.results {
             let result = self.result(exported.output).await?;
             let kind = |it: &ResultColumn| if it.holds_keys { self.ids.kind() } else { it.column.kind() };
-            let types = result.columns.iter().map(|it| (kind(it), it.precision)).chain([(Kind::Bool, None)]);
+            let membership = result.columns.is_empty().then_some((Kind::Bool, None));
+            // A result of an earlier release may lack the last columns that its job now names.
+            let types = result.columns.iter().map(|it| (kind(it), it.precision)).chain(membership);
             let field = |(name, (kind, precision))| Field { precision, ..Field::new(name, kind) };
             fields.extend(exported.names.iter().zip(types).map(field));
         }

@@ -104,8 +104,9 @@ impl Filters {
         let names = filter.columns_in(&shard.snapshot.fields);
         let begin = |fields: &[Field]| Ok((filter.bind(fields)?, Marks::new(shard.vertices())));
         let mark = |(predicate, marks): &mut (Predicate, Marks), rows: &Rows| marks.add(predicate, rows);
-        let scanned =
-            Scan { shard, elsewhere: &self.elsewhere, used, names: &names }.run(begin, mark).await?;
+        let scanned = Scan { shard, elsewhere: &self.elsewhere, used, names: &names, only: None }
+            .run(begin, mark)
+            .await?;
         Ok(scanned.map(|(_, marks)| marks.into_verdicts()).map_err(|failure| failure.describe(reason_of)))
     }
 }
@@ -202,18 +203,7 @@ mod tests {
     use super::*;
 
     fn prepare(conditions: Vec<Condition>) -> Vec<Prepared> {
-        let snapshot = Snapshot {
-            id: RunId(1),
-            shards: Vec::new(),
-            fields: Vec::new(),
-            text_ids: false,
-            edge_fields: Vec::new(),
-            row_pieces: Vec::new(),
-            row_ends: Vec::new(),
-            chunks: Vec::new(),
-            has_another_id: false,
-            mirroring: Default::default(),
-        };
+        let snapshot = Snapshot::empty(RunId(1));
         Filters::prepare(conditions.into(), &snapshot, Elsewhere::default()).prepared
     }
 

@@ -8,8 +8,8 @@ use crate::run::Run;
 /// So many copies are synced together, and then outlast the attempt.
 const COPIES_AT_ONCE: usize = 8;
 
-/// Makes this node's copies whole of the splits that were stored before this attempt.
-pub async fn check_splits(run: &Run, order: &Load) -> Result<(), Fault> {
+/// Makes this node's copies whole of the splits and the segments that were stored before this attempt.
+pub async fn check(run: &Run, order: &Load) -> Result<(), Fault> {
     let store = &run.node.store;
     // What is older than the load may have rotted unseen, and a new snapshot must not begin with that damage.
     for want in order.copies.iter().filter(|want| want.object.run < order.load.0) {

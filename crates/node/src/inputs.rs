@@ -7,12 +7,15 @@ use std::sync::Arc;
 
 use phantom_algorithms::{Input, Readings, Registry, Stops};
 use phantom_format::columns::{Bitmap, Value};
+use phantom_format::graph::Piece;
 use phantom_format::jobs::{Id, Job, UsedResult};
 use phantom_protocol::{Fault, LaneSet, check_sampled_ids};
 
+use crate::cache::Key;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::filters::{Condition, Verdicts};
+use crate::id_index::IdIndex;
 use crate::local_graph::LocalGraph;
 use crate::lookup::{Answer, Question};
 use crate::measures::{Measurement, Measuring};
@@ -26,6 +29,9 @@ const WITHDRAWN: &str = "the job was withdrawn";
 
 /// A shard's position among those that the node computes on, and an index in it.
 type Place = (usize, u32);
+
+/// For each of this node's shards, the isolated vertices that a job drops. Or else why a row fails the job.
+pub type Dropped = Result<Vec<Bitmap>, String>;
 
 /// What the filters and sources of a pass come to in each of this node's shards. Each shard's answer numbers them as
 /// [`filters_of`] and [`sources_of`] do, and has the jobs' measures in order.
@@ -67,13 +73,49 @@ impl Lookups {
         }
     }
 
+    /// For each shard, the sources of one of the jobs that are among the vertices of its graph, if it has any sources. A vertex at which its
+    /// `sources_where` overflows counts as one, and fails the job unless that drops it.
+    pub fn sources_in(
+        &self,
+        job: &Job,
+        jobs: &[Job],
+        graph: &LocalGraph,
+        in_graph: &[Bitmap],
+    ) -> Option<Vec<Bitmap>> {
+        let sets =
+            match filters_of(jobs).into_keys().position(|text| Some(text) == job.sources_where.as_deref()) {
+                Some(filter) => match self.select(filter, graph) {
+                    Selection { vertices, overflowed: None, .. } => vertices,
+                    Selection { vertices, overflowed: Some(doubtful), .. } => {
+                        let either = |(a, b): (&Bitmap, &Bitmap)| Bitmap::from(a.as_arrow() | b.as_arrow());
+                        Arc::new(vertices.iter().zip(&*doubtful).map(either).collect())
+                    }
+                },
+                None => {
+                    let (all, own) = (sources_of(jobs), BTreeSet::from_iter(job.sources.as_ref()?.iter()));
+                    let named = |(shard, size): (&Answer, usize)| {
+                        let found = shard.found.iter().filter(|&&(source, _)| own.contains(all[source]));
+                        Bitmap::of_rows(found.map(|&(_, index)| index), size)
+                    };
+                    Arc::new(self.0.iter().zip(graph.layout.numbering.sizes()).map(named).collect())
+                }
+            };
+        Some(sets.iter().zip(in_graph).map(|(set, in_graph)| set.intersection(in_graph)).collect())
+    }
+
     /// Gives one of the jobs' measures its measurement in each shard.
     pub fn set_measurements(&mut self, measure: usize, by_shard: Vec<Measurement>) {
         self.0.iter_mut().zip(by_shard).for_each(|(shard, measured)| shard.measurements[measure] = measured);
     }
 
-    /// Each job's input to the engine.
-    pub fn inputs(&self, jobs: &[Job], graph: &LocalGraph, algorithms: Registry) -> Vec<Input> {
+    /// Each job's input to the engine, given what any of them has `dropped`.
+    pub fn inputs(
+        &self,
+        jobs: &[Job],
+        dropped: &BTreeMap<usize, Dropped>,
+        graph: &LocalGraph,
+        algorithms: Registry,
+    ) -> Vec<Input> {
         let filters = filters_of(jobs).into_keys().enumerate();
         let selections: BTreeMap<_, _> =
             filters.map(|(number, text)| (text, self.select(number, graph))).collect();
@@ -83,11 +125,19 @@ impl Lookups {
             places.extend(shard.found.iter().map(|&(source, index)| (sources[source], (position, index))));
         }
         let mut measures = 0..0;
-        let input = |job: &Job| {
+        let input = |(number, job): (usize, &Job)| {
             let [graph_filter, source_filter, stop_filter] =
                 [&job.filter, &job.sources_where, &job.stop_where]
                     .map(|text| Some(&selections[text.as_deref()?]));
-            let selection = graph_filter.map(|it| it.vertices.clone());
+            let mut selection = graph_filter.map(|it| it.vertices.clone());
+            let dropped = dropped.get(&number);
+            if let Some(Ok(dropped)) = dropped {
+                let left = |(shard, dropped): (usize, &Bitmap)| match &selection {
+                    Some(graph) => graph[shard].without(dropped),
+                    None => Bitmap::ones(dropped.len()).without(dropped),
+                };
+                selection = Some(Arc::new(dropped.iter().enumerate().map(left).collect()));
+            }
             let within_graph = |shards: &[Bitmap]| match &selection {
                 Some(graph) => shards.iter().zip(&**graph).map(|(a, b)| a.intersection(b)).collect(),
                 None => shards.to_vec(),
@@ -100,6 +150,7 @@ impl Lookups {
             measures = measures.end..measures.end + algorithms.measures(job).len();
             let (readings, failures): (Vec<_>, Vec<_>) = measures.clone().map(|it| self.readings(it)).unzip();
             let failures = job.filters().map(|filter| selections[filter].failure.clone()).chain(failures);
+            let failures = failures.chain([dropped.and_then(|it| it.as_ref().err().cloned())]);
             let overflow = has_overflowed.then(|| phantom_filter::Error::overflow().to_string());
             Input {
                 source_set: source_filter.map(|it| within_graph(&it.vertices)),
@@ -115,7 +166,7 @@ impl Lookups {
                 job: job.clone(),
             }
         };
-        jobs.iter().map(input).collect()
+        jobs.iter().enumerate().map(input).collect()
     }
 
     fn select(&self, filter: usize, graph: &LocalGraph) -> Selection {
@@ -186,6 +237,7 @@ impl InputReader<'_> {
                     used: job.used.clone(),
                     elsewhere: elsewhere.clone(),
                     sharing: self.sharing,
+                    only: Arc::default(),
                 };
                 let by_shard = match withdrawn.contains(lane) {
                     true => vec![Err(WITHDRAWN.to_owned()); shards.len()],
@@ -293,25 +345,30 @@ impl InputReader<'_> {
         question.ask(self.node, &self.routes).await
     }
 
-    /// A key says nothing of its shard, so every shard is searched. A Bloom filter with one hash spares nearly
-    /// all other keys the lookup in the set.
+    /// A key says nothing of its shard, so every shard is asked. The layout has their keys, so nothing is read.
     fn find_keys(&self, keys: impl IntoIterator<Item = i64>) -> Vec<(i64, Place)> {
         let wanted = BTreeSet::from_iter(keys);
         if wanted.is_empty() {
             return Vec::new();
         }
-        let hash = |key: i64| ((key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 49) as usize;
-        let mut maybe_wanted = vec![false; 1 << 15];
-        for &key in &wanted {
-            maybe_wanted[hash(key)] = true;
-        }
-        let by_shard = self.node.workers.map(0..self.routes.len(), |position| {
-            let mut found = Vec::new();
-            self.graph.layout.keys(position).enumerate().for_each(|(index, key)| {
-                if maybe_wanted[hash(key)] && wanted.contains(&key) {
-                    found.push((key, (position, index as u32)));
-                }
+        let layout = &self.graph.layout;
+        let by_shard = self.node.workers.map(self.routes.iter().enumerate(), |(position, route)| {
+            let shard = ShardColumns {
+                node: self.node,
+                snapshot: &self.graph.snapshot,
+                route,
+                sharing: self.sharing,
+            };
+            let index = shard.cached(Key::IdIndex(route.shard, Piece::KEYS)).unwrap_or_else(|| {
+                let keys = || layout.keys(position).map(Value::Int);
+                shard.keep_index(Piece::KEYS, IdIndex::new(shard.vertices(), keys))
             });
+            let find = |&key: &i64| {
+                let mut candidates = index.candidates(Value::Int(key));
+                Some((key, (position, candidates.find(|&it| layout.key_at(position, it as usize) == key)?)))
+            };
+            let mut found = Vec::from_iter(wanted.iter().filter_map(find));
+            found.sort_unstable_by_key(|&(_, place)| place);
             found
         });
         by_shard.concat()

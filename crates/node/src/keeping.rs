@@ -136,13 +136,20 @@ mod tests {
 
     use super::*;
 
+    fn queue_of(workers: &Workers) -> (ReportQueue, tokio::sync::mpsc::UnboundedReceiver<Report>) {
+        ReportQueue::new(
+            workers,
+            &phantom_transport::Network::tcp(phantom_transport::Secret::new(b"a secret for these tests")),
+        )
+    }
+
     #[tokio::test]
     async fn a_base_is_asked_for_once_whenever_a_disk_that_lacks_one_has_gained_room() {
         let disk = MemoryDisk::default();
         let workers = Workers::inline();
         let store = Store::open(Arc::new(disk.clone()), workers.clone()).await.unwrap();
         let keeping = Keeping::default();
-        let (queue, mut unsent) = ReportQueue::new(&workers);
+        let (queue, mut unsent) = queue_of(&workers);
         let full = Some(Fault::Full);
         for (fault, megabytes, asks) in
             [(full, 0, 0), (full, 10, 1), (full, 15, 0), (full, 99, 1), (None, 999, 0), (full, 10, 1)]
@@ -171,7 +178,7 @@ mod tests {
         let store = Store::open(Arc::new(disk.clone()), workers.clone()).await.unwrap();
         disk.set_fault(Some(Fault::Full));
         let keeping = Keeping::default();
-        let sessions = [ReportQueue::new(&workers), ReportQueue::new(&workers)];
+        let sessions = [queue_of(&workers), queue_of(&workers)];
         sessions
             .iter()
             .for_each(|(queue, _)| keeping.take(Note::Latest("write".into()), None, queue.clone()));

@@ -14,10 +14,9 @@ use tokio::time::sleep;
 use tracing::{debug, info, warn};
 
 use crate::context::Context;
+use crate::witness::CLUSTER;
 use crate::{keeping, upkeep};
 
-/// The name under which the disk remembers its cluster.
-pub const CLUSTER: &str = "cluster";
 const FIRST_RETRY: Duration = Duration::from_millis(20);
 const SLOWEST_RETRY: Duration = Duration::from_millis(500);
 /// How long to wait after a refusal, which only an operator or a timeout at the leader can lift.
@@ -140,6 +139,7 @@ async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::
         epoch: Epoch(node.store.epoch()),
         crash: node.unreported_crash.lock().clone(),
         is_disk_hung,
+        seats: node.layouts.seats(),
         stock,
     };
     match ask(&mut reports, &mut orders, &Report::Hello(Hello::Node(hello).into()), silence).await? {

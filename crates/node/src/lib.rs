@@ -11,9 +11,11 @@
 //! - A `pass` runs jobs on it. `inputs` finds their sources and filters' verdicts, by a `lookup` on whichever node
 //!   stores each shard's `columns`, through a `cache`. `filters` may also read other jobs' results, whose string ids
 //!   are in the `directory`. `holders` sends such questions to the right nodes. The first to name a column has to `reshape` it.
+//!   The edges of a snapshot that has several `segments` are merged as they are read. A job of `rows` makes a `row_result` instead.
 //!
 //! An `export` and the `sum` of a job's pieces are runs too, in which each node works alone. An export's bytes leave
-//! through an `outlet`. Picking a few `rows` is only a request, within an `allowance` of bytes.
+//! through an `outlet`. Picking a few `rows` is only a request, within an `allowance` of bytes. So is picking `edges`, which like a small pass
+//! reads the `timelines` of a few vertices if the node has room for those.
 //!
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
@@ -39,11 +41,12 @@ mod gauges;
 mod health;
 mod holders;
 mod hung_mounts;
+mod id_index;
 mod inherited;
 mod inputs;
 mod join;
 mod keeping;
-mod kept_layouts;
+mod layouts;
 mod leader;
 mod load;
 mod local_graph;
@@ -52,6 +55,7 @@ mod measures;
 mod memory;
 mod meter;
 mod open_loads;
+mod open_shards;
 mod outlet;
 mod pass;
 mod probe;
@@ -60,19 +64,23 @@ mod reports;
 mod reshape;
 mod routes;
 mod row_reader;
+mod row_result;
 mod row_totals;
 mod rows;
 mod run;
 mod running;
 mod scan;
+mod segments;
 mod session;
 mod shuffle;
 mod silences;
 mod split_writer;
 mod sum;
+mod timelines;
 mod topology;
 mod upkeep;
 mod used;
+mod vertex;
 mod watchdog;
 mod witness;
 
@@ -111,7 +119,7 @@ pub async fn start(
     let server = topology::serve(&node, server);
     let server = rows::serve(&node, directory::serve(&node, server));
     let server = phantom_delegate::serve(server, &node.workers, &node.destinations.turns, &node.input_turns);
-    let server = edges::serve(&node, server);
+    let server = vertex::serve(&node, edges::serve(&node, timelines::serve(&node, server)));
     let server = reshape::serve(&node, server);
     let server = probe::serve(server).known_as(node.config.address.clone());
     let handle = Node(node.clone());
@@ -137,7 +145,8 @@ pub async fn start(
             () = upkeep::measure_free_space(&node) => {}
             () = memory::release_unwanted_pages(&node) => {}
             () = reshape::tidy(&node) => {}
-            () = watchdog::run(&node) => {}
+            () = node.open_shards.tidy() => {}
+            () = upkeep::watch_disk(&node) => {}
         }
     };
     Ok((handle, life))
@@ -223,10 +232,10 @@ pub async fn copy_store(
 ) -> phantom_storage::Result<()> {
     let other = Store::open(disk, workers.clone()).await?;
     other.read_numbers().await?;
-    let theirs = other.number(leader::CLUSTER);
+    let theirs = other.number(witness::CLUSTER);
     let stock = other.stock();
     let is_unused = theirs.is_none() && stock.is_empty() && !stock.is_withholding;
-    if !is_unused && store.number(leader::CLUSTER).is_some_and(|ours| theirs != Some(ours)) {
+    if !is_unused && store.number(witness::CLUSTER).is_some_and(|ours| theirs != Some(ours)) {
         return Err(phantom_storage::Error::Unsupported("it is not of this cluster".into()));
     }
     store.copy_to(&other).await

@@ -4,39 +4,33 @@
 //! properties. Most pieces leave at once. Those that the layout is built from are kept if there is room, which saves
 //! reading them back.
 
-use std::collections::BTreeMap;
+mod writer;
+
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::channel::oneshot;
 use futures::future::try_join_all;
 use futures::{FutureExt, TryFutureExt};
-use parking_lot::Mutex;
-use phantom_format::graph::{Piece, ShardId};
-use phantom_ingest::{Error, Saved, Sink, Source, StoredProperties, Summary, VertexTable};
+use phantom_format::graph::Piece;
+use phantom_ingest::{Error, Saved, Source, StoredProperties, Summary, VertexTable};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::{Shares, mebibytes};
-use phantom_protocol::{
-    Allowance, Build, Event, Fault, Haste, HeldSplit, Like, Load, Peers, Route, Snapshot, Usage,
-};
+use phantom_protocol::{Build, Event, Fault, Haste, Load, Peers, Route, Snapshot, Usage};
 use phantom_runtime::mounts::{MountTable, Reader};
-use phantom_storage::{Failure, Upload};
+use phantom_storage::Failure;
 use tokio::sync::mpsc;
 use tracing::debug;
 
+use self::writer::{ShardWriter, SharedWriter, size};
 use crate::context::Context;
 use crate::hung_mounts::report_hung_mounts;
 use crate::local_graph::LocalGraph;
 use crate::open_loads::OpenLoad;
 use crate::run::{Channel, Run};
-use crate::split_writer::SplitWriter;
 use crate::{build, inherited};
-
-/// The most that each of a load's two uploads has on its way, memory permitting.
-const WIDEST_WINDOW: u64 = 64 << 20;
 
 /// How often a user's load looks at what it has taken. A disk takes a few megabytes meanwhile.
 const USAGE_PERIOD: Duration = Duration::from_millis(10);
@@ -71,9 +65,16 @@ pub async fn load(
     let mut scratch_fault = pin!(
         scratch_failure.map(|error| Fault::from(Failure { node: run.node.config.address.clone(), error }))
     );
-    let attempt = Attempt { run, order: &order, open: &open, input: &input, writer: writer.clone() };
+    let attempt = Attempt {
+        run,
+        order: &order,
+        open: &open,
+        input: &input,
+        writer: writer.clone(),
+        has_stored_properties: false.into(),
+    };
     let work = async {
-        let mut copies = Some(inherited::check_splits(run, &order));
+        let mut copies = Some(inherited::check(run, &order));
         let beside = try_join_all(copies.take_if(|_| order.haste == Haste::None));
         let (loaded, _) = futures::try_join!(attempt.store_and_lay_out(), beside)?;
         try_join_all(copies).await?;
@@ -116,6 +117,7 @@ struct Attempt<'a> {
     open: &'a OpenLoad,
     input: &'a Reader,
     writer: Arc<ShardWriter>,
+    has_stored_properties: AtomicBool,
 }
 
 /// What has become of the layout when the topology is stored.
@@ -147,6 +149,7 @@ impl Attempt<'_> {
             ranks: peers.ranks.to_vec(),
             backups: routes.iter().map(|route| backup_rank(peers, route)).collect(),
             earlier: order.like.as_ref().and_then(|like| like.earlier.clone()),
+            numbered: order.resumed.as_ref().map(|resumed| resumed.numbered.clone()),
             origins: order.origins.clone(),
             saved,
             exchange: run.exchange(peers, Channel::Work),
@@ -171,7 +174,7 @@ impl Attempt<'_> {
 
         let build = self.build(&summary);
         let graph = match layout {
-            LayoutStep::Built(graph) => graph.of_snapshot(build.snapshot),
+            LayoutStep::Built(graph) => graph.for_order(build),
             LayoutStep::LeftToJobs => return Ok((None, summary)),
             LayoutStep::Postponed => {
                 self.spill_saved_work().await;
@@ -184,7 +187,8 @@ impl Attempt<'_> {
     /// Lets the leader keep the snapshot if a node is lost while the layout is built, unless it is too large. Returns its summary.
     fn report_all_stored(&self, summary: Summary, stored: StoredProperties) -> Result<Summary, Fault> {
         let Self { run, order, .. } = self;
-        let stored_bytes = |summary: &Summary| summary.shards.iter().map(|shard| shard.bytes).sum::<u64>();
+        let stored_bytes =
+            |summary: &Summary| summary.shards.iter().map(|it| it.bytes + it.block_bytes).sum::<u64>();
         let topology_bytes = stored_bytes(&summary);
         let summary = stored.add_to(summary);
         if let Some(allowance) = order.allowance {
@@ -218,21 +222,32 @@ impl Attempt<'_> {
         let Self { run, order, open, writer, .. } = self;
         let property_bytes = load.memory_for_properties();
         let sink = SharedWriter(writer.clone());
-        let summary = phantom_ingest::load_topology(load, sink, hand_over).await.map_err(fault_of)?;
+        // The disks sync the ids while the edges travel.
+        let ids_stored = writer.finish_ids(order.peers.rank == 0).shared();
+        let summary = tokio::select! {
+            biased;
+            Err(fault) = ids_stored.clone() => Err(fault),
+            summary = phantom_ingest::load_topology(load, sink, hand_over) => summary.map_err(fault_of),
+        }?;
         let spare = check_room(run, &summary, &order.peers, order.mirroring)?;
 
         // Storing and laying out overlap only if there is room for both, because a slow disk may hold the pieces in
         // memory until the layout is built.
         let kept = std::mem::take(&mut *writer.kept.lock());
-        let left = spare.checked_sub(size(&kept) + property_bytes + open.saved.memory());
-        let has_room = order.memory.is_none() || left.is_some();
+        let left = || spare.checked_sub(size(&kept) + property_bytes + open.saved.memory());
         // The jobs' layout is promised memory of its own, though it may turn out to be this one.
-        let has_room_for_two = left >= Some((Shares::of(run.node.config.memory).work - spare) / 2);
+        let for_two = Some((Shares::of(run.node.config.memory).work - spare) / 2);
+        if left() < for_two {
+            open.saved.trim();
+        }
+        let left = left();
+        let has_room = order.memory.is_none() || left.is_some();
+        let has_room_for_two = left >= for_two;
         // Under `full-records` a layout holds the properties, which cannot be read before the load has ended.
         let gives_way = order.mirroring == Mirroring::FullRecords
             || (!order.has_ample_memory && !has_room_for_two && open.awaited.lock().is_some());
         let piece = |route: &Route, piece| kept.get(&(route.shard, piece)).cloned();
-        let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, Piece::TOPOLOGY)?]);
+        let shard = |route| Some([piece(route, Piece::KEYS)?, piece(route, writer.laid_out)?]);
         let shards = order.routes.iter().map(shard).collect::<Option<Vec<_>>>();
         let shards = shards.filter(|_| has_room && !gives_way);
         let store = async {
@@ -240,17 +255,24 @@ impl Attempt<'_> {
             let arriving =
                 (left.unwrap_or(0) / 4).min(order.memory.unwrap_or(u64::MAX) / 16).min(size(&kept));
             writer.topology.widen_by(arriving);
-            for ((shard, piece), bytes) in kept {
+            for ((shard, piece), bytes) in
+                kept.into_iter().filter(|&((_, piece), _)| piece == Piece::TOPOLOGY)
+            {
                 writer.send(shard, piece, bytes).await?;
             }
-            writer.topology.finish().await?;
+            futures::try_join!(ids_stored, writer.topology.finish().err_into())?;
             debug!("the topology is stored");
             let _ = stored.send(summary.clone());
             Ok::<_, Fault>(())
         };
+        // Jobs wait for the memory of the saved work only if the load goes on after its topology.
         let spill = async {
-            if gives_way || (!order.has_ample_memory && open.awaited.lock().is_some()) {
-                self.spill_saved_work().await;
+            let is_in_the_way = gives_way || open.awaited.lock().is_some();
+            if is_in_the_way && !self.has_stored_properties.load(Relaxed) {
+                open.saved.trim();
+                if gives_way || !order.has_ample_memory {
+                    self.spill_saved_work().await;
+                }
             }
             Ok(())
         };
@@ -291,15 +313,25 @@ impl Attempt<'_> {
         if stored.is_some() {
             futures::try_join!(writer.splits.finish(), writer.properties.finish().err_into())?;
             debug!("the properties are stored");
+            self.has_stored_properties.store(true, Relaxed);
             run.report(Event::ColumnsStored);
         }
         Ok(stored)
     }
 
     fn build(&self, summary: &Summary) -> Build {
-        let Load { source, mirroring, peers, routes, .. } = self.order;
-        let snapshot = Arc::new(Snapshot::loaded(self.run.id, source, *mirroring, summary));
-        Build { snapshot, peers: peers.clone(), routes: routes.clone() }
+        let Load { source, mirroring, peers, routes, origins, like, .. } = self.order;
+        let mut snapshot = Snapshot::loaded(self.run.id, source, *mirroring, summary);
+        let mut routes = routes.clone();
+        if let Some((inheritance, like)) = origins.inheritance.as_ref().zip(like.as_ref()) {
+            snapshot.inherited = inheritance.segments.iter().map(|it| like.segments[it.place]).collect();
+            for (Route { sources, .. }, earlier) in routes.iter_mut().zip(&like.routes) {
+                sources.extend(Vec::from_iter(
+                    earlier.sources.iter().filter(|it| !sources.contains(it)).cloned(),
+                ));
+            }
+        }
+        Build { snapshot: Arc::new(snapshot), peers: peers.clone(), routes }
     }
 }
 
@@ -338,7 +370,7 @@ fn check_room(run: &Run, summary: &Summary, peers: &Peers, mirroring: Mirroring)
     }
     // A hub may give its node far more than an even share.
     let edges = summary.edges.max(links.into_iter().max().unwrap_or(0) * nodes as u64 / 2);
-    let bytes = summary.shards.iter().map(|shard| shard.bytes).sum();
+    let bytes = summary.shards.iter().map(|shard| shard.bytes + shard.merged_bytes).sum();
     let peak = phantom_layout::estimate_stored(
         summary.vertices,
         edges,
@@ -355,168 +387,5 @@ fn check_room(run: &Run, summary: &Summary, peers: &Peers, mirroring: Mirroring)
             mebibytes(limit)
         ))),
         limit => Ok(Shares::of(limit).work.saturating_sub(peak)),
-    }
-}
-
-/// Sends each piece to its shard's replicas. Those that the layout needs are kept, and sent while it is built.
-struct ShardWriter {
-    run: Run,
-    open: Arc<OpenLoad>,
-    has_ample_memory: bool,
-    haste: Haste,
-    routes: Vec<Route>,
-    like: Option<Like>,
-    /// The pieces that a layout is built from, the ids, and the edge columns.
-    topology: Upload,
-    properties: Upload,
-    splits: SplitWriter,
-    stored_splits: BTreeMap<usize, HeldSplit>,
-    kept: Mutex<Kept>,
-    /// The most that may be kept. With more, there would be no room to lay it out while it is stored.
-    room: u64,
-    /// The progress that was last reported, on the node that reports it.
-    thousandths: Option<AtomicU32>,
-    faults: mpsc::Sender<Fault>,
-    allowance: Option<Allowance>,
-    /// How many bytes it has been given, and how many of those are properties or edge columns.
-    bytes: AtomicU64,
-    property_bytes: AtomicU64,
-    /// How many rows of edges the node has read.
-    edges: AtomicU64,
-}
-
-/// Pieces by shard.
-type Kept = BTreeMap<(u32, Piece), Bytes>;
-
-fn size(kept: &Kept) -> u64 {
-    kept.values().map(|piece| piece.len() as u64).sum()
-}
-
-impl ShardWriter {
-    fn new(run: &Run, order: &Load, open: Arc<OpenLoad>, faults: mpsc::Sender<Fault>) -> Self {
-        let shares = Shares::of(run.node.config.memory);
-        // A node receives about as much as it sends, for each of the two uploads.
-        let upload = || run.upload().widened_to((shares.slack / 4).min(WIDEST_WINDOW) as u32);
-        let properties = upload();
-        Self {
-            run: run.clone(),
-            open,
-            has_ample_memory: order.has_ample_memory,
-            haste: order.haste,
-            routes: order.routes.clone(),
-            like: order.like.clone(),
-            topology: upload(),
-            splits: SplitWriter::new(run, order, properties.another()),
-            stored_splits: order
-                .stored_splits
-                .iter()
-                .map(|held| (held.0.split as usize, held.clone()))
-                .collect(),
-            properties,
-            kept: Mutex::default(),
-            room: shares.work / 4,
-            thousandths: (order.peers.rank == 0).then(AtomicU32::default),
-            faults,
-            allowance: order.allowance,
-            bytes: AtomicU64::new(0),
-            property_bytes: AtomicU64::new(0),
-            edges: AtomicU64::new(0),
-        }
-    }
-
-    fn usage(&self) -> Usage {
-        Usage {
-            bytes: self.bytes.load(Relaxed),
-            property_bytes: self.property_bytes.load(Relaxed),
-            edges: self.edges.load(Relaxed),
-            scratch_bytes: self.open.scratch_bytes.load(Relaxed),
-        }
-    }
-
-    async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
-        let route = self.routes.iter().find(|route| route.shard == shard);
-        let replicas = &route.expect("a node builds only its own shards").replicas;
-        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        if (Piece::ORDER..Piece::origins(0)).contains(&piece) {
-            self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        }
-        self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
-        let is_property = (Piece::ORDER..Piece::ROW_INDEX).contains(&piece);
-        let upload = if is_property { &self.properties } else { &self.topology };
-        Ok(upload.add(Snapshot::blob(self.run.id, shard, piece), bytes, replicas).await?)
-    }
-
-    async fn send_split(&self, split: usize, piece: u64, bytes: Bytes) -> Result<(), Fault> {
-        self.bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);
-        self.allowance.map_or(Ok(()), |allowance| allowance.check(self.usage()))?;
-        self.splits.add(split, piece, bytes).await
-    }
-
-    /// Ends the attempt if `work` fails. An error would end the load on every node as hopeless. The coordinator can do better
-    /// with the fault itself, which says whose disk or link to avoid.
-    async fn or_end_attempt<T>(&self, work: impl Future<Output = Result<T, Fault>>) -> Result<T, String> {
-        let fault = match work.await {
-            Ok(value) => return Ok(value),
-            Err(fault) => fault,
-        };
-        let _ = self.faults.try_send(fault);
-        std::future::pending().await
-    }
-}
-
-struct SharedWriter(Arc<ShardWriter>);
-
-impl Sink for SharedWriter {
-    async fn store(&self, ShardId(shard): ShardId, piece: Piece, bytes: Bytes) -> Result<(), String> {
-        let ShardWriter { kept, room, .. } = &*self.0;
-        let is_needed = piece == Piece::KEYS || piece == Piece::TOPOLOGY;
-        if is_needed && size(&kept.lock()) + bytes.len() as u64 <= *room {
-            kept.lock().insert((shard, piece), bytes);
-            return Ok(());
-        }
-        self.0.or_end_attempt(self.0.send(shard, piece, bytes)).await
-    }
-
-    async fn store_split(&self, split: usize, number: u64, bytes: Bytes) -> Result<(), String> {
-        self.0.or_end_attempt(self.0.send_split(split, number, bytes)).await
-    }
-
-    async fn end_split(&self, split: usize) -> Result<(), String> {
-        self.0.or_end_attempt(self.0.splits.end(split)).await
-    }
-
-    fn has_split(&self, split: usize) -> bool {
-        self.0.stored_splits.contains_key(&split)
-    }
-
-    async fn stored_piece(&self, split: usize, number: u64) -> Result<Bytes, String> {
-        let (stored, holders) = &self.0.stored_splits[&split];
-        self.0.or_end_attempt(self.0.run.node.replicas.fetch(stored.blob(number), holders).err_into()).await
-    }
-
-    async fn earlier_piece(&self, ShardId(shard): ShardId, piece: Piece) -> Option<Bytes> {
-        let like = self.0.like.as_ref()?;
-        let route = like.routes.iter().find(|route| route.shard == shard)?;
-        // It may have been removed since, which only costs time.
-        self.0.run.node.replicas.fetch(Snapshot::blob(like.snapshot, shard, piece), &route.sources).await.ok()
-    }
-
-    fn note_edges(&self, rows: u64) {
-        self.0.edges.fetch_max(rows, Relaxed);
-    }
-
-    fn has_little_work(&self) -> bool {
-        let is_little_work =
-            self.0.open.awaited.lock().as_ref().is_some_and(|awaited| awaited.is_little_work);
-        // Placed, the graph also takes less memory.
-        self.0.has_ample_memory && (is_little_work || self.0.haste == Haste::SkipsSearch)
-    }
-
-    fn progress(&self, fraction: f64) {
-        let thousandths = (fraction * 1000.0) as u32;
-        if self.0.thousandths.as_ref().is_some_and(|it| it.fetch_max(thousandths, Relaxed) < thousandths) {
-            self.0.run.report(Event::Loading(fraction));
-        }
     }
 }

@@ -19,16 +19,17 @@ pub struct LocalGraph {
 }
 
 impl LocalGraph {
-    /// Whether an order asks for just this layout.
+    /// Whether an order asks for just this part, whoever has the other seats.
     pub fn satisfies(&self, order: &Build) -> bool {
         self.snapshot.id == order.snapshot.id
-            && self.peers == order.peers
+            && self.peers.has_same_seat(&order.peers)
             && order.snapshot.mirroring != Mirroring::FullRecords
     }
 
-    /// Shares a layout that has no records yet, under another account of its snapshot's pieces.
-    pub fn of_snapshot(&self, snapshot: Arc<Snapshot>) -> Self {
-        let (peers, layout) = (self.peers.clone(), self.layout.clone());
+    /// Shares a part that has no records yet with an order that it satisfies. That may name other members, and give another
+    /// account of the snapshot's pieces.
+    pub fn for_order(&self, Build { snapshot, peers, .. }: Build) -> Self {
+        let layout = self.layout.clone();
         Self { snapshot, peers, layout, census: self.census, fetched_bytes: 0, records: None }
     }
 }

@@ -29,6 +29,7 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
             node.reshaping.shelves.shed();
             node.store.clear_cache();
             node.open_loads.shed();
+            node.layouts.drop_kept();
             node.backlogs.shed();
         }
     });

@@ -6,6 +6,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use phantom_protocol::Report;
 use phantom_runtime::Workers;
+use phantom_transport::Network;
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
@@ -18,16 +19,28 @@ const WORTH_REPORTING: Duration = Duration::from_millis(5);
 pub struct ReportQueue {
     sender: mpsc::UnboundedSender<Report>,
     workers: Workers,
-    /// How much of the process's processor time has been reported, and when it was last read.
-    reported: Arc<Mutex<(Duration, Instant)>>,
+    network: Network,
+    reported: Arc<Mutex<Reported>>,
+}
+
+/// How much of the process's processor time and of its traffic has been reported, and when they were last read.
+struct Reported {
+    used: Duration,
+    sent: u64,
+    read_at: Instant,
 }
 
 impl ReportQueue {
     /// A queue, and the end from which its session takes the reports.
-    pub fn new(workers: &Workers) -> (Self, mpsc::UnboundedReceiver<Report>) {
+    pub fn new(workers: &Workers, network: &Network) -> (Self, mpsc::UnboundedReceiver<Report>) {
         let (sender, unsent) = mpsc::unbounded_channel();
-        let reported = Arc::new(Mutex::new((workers.processor_time(), Instant::now())));
-        (Self { sender, workers: workers.clone(), reported }, unsent)
+        let reported = Reported {
+            used: workers.processor_time(),
+            sent: network.traffic().sent(),
+            read_at: Instant::now(),
+        };
+        let reported = Arc::new(Mutex::new(reported));
+        (Self { sender, workers: workers.clone(), network: network.clone(), reported }, unsent)
     }
 
     /// A report that is sent after the session has ended is dropped. The leader has given up all of its runs by then.
@@ -39,14 +52,14 @@ impl ReportQueue {
     /// Every report is preceded by this, and so is every run. The leader thus knows on which side of a batch's start
     /// and end the time was used, though heartbeats are far apart.
     pub fn report_processor_time(&self) {
-        let (reported, read_at) = &mut *self.reported.lock();
-        let used = self.workers.processor_time().saturating_sub(*reported);
-        let period = std::mem::replace(read_at, Instant::now()).elapsed();
+        let reported = &mut *self.reported.lock();
+        let used = self.workers.processor_time().saturating_sub(reported.used);
+        let sent = self.network.traffic().sent() - reported.sent;
+        let period = std::mem::replace(&mut reported.read_at, Instant::now()).elapsed().as_secs_f64();
         if used >= WORTH_REPORTING {
-            *reported += used;
-            let _ = self
-                .sender
-                .send(Report::Processor { used: used.as_secs_f64(), period: period.as_secs_f64() });
+            reported.used += used;
+            reported.sent += sent;
+            let _ = self.sender.send(Report::Processor { used: used.as_secs_f64(), sent, period });
         }
     }
 }

@@ -1,6 +1,7 @@
 //! Where a node finds the stored rows, and the ids of their ends.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use phantom_format::columns::Value;
 use phantom_format::graph::ShardId;
@@ -21,6 +22,8 @@ pub struct RowReader<'a> {
     pub elsewhere: Elsewhere,
     /// Whether to use the node's cache.
     pub sharing: bool,
+    /// Counts the bytes of the rows that it fetches to keep, which no exchange carries.
+    pub fetched: Arc<AtomicU64>,
 }
 
 impl RowReader<'_> {

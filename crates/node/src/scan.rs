@@ -10,8 +10,12 @@ use phantom_format::columns::{Column, Field, Kind, decimal};
 use phantom_format::jobs::UsedResult;
 use phantom_protocol::{Fault, Snapshot};
 
+use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::used::{Elsewhere, UsedColumns};
+
+/// How many vertices are read together, if they are picked from any chunks.
+const PICKED_AT_ONCE: usize = 8192;
 
 /// Some vertices of one shard, and some of their columns.
 pub struct Rows<'a> {
@@ -25,6 +29,8 @@ pub struct Scan<'a> {
     pub elsewhere: &'a Elsewhere,
     pub used: &'a [UsedResult],
     pub names: &'a BTreeSet<String>,
+    /// The indices of the vertices that are read, unless all are.
+    pub only: Option<&'a [u32]>,
 }
 
 /// Why an expression has no values. It fails only its own jobs.
@@ -49,8 +55,11 @@ impl Scan<'_> {
         begin: impl FnOnce(&[Field]) -> Result<T, Error>,
         visit: impl Fn(&mut T, &Rows) -> Result<(), Error>,
     ) -> Result<Result<T, Failure>, Fault> {
-        let Self { shard, elsewhere, used, names } = self;
-        let chunks = shard.chunks().await?;
+        let Self { shard, elsewhere, used, names, only } = self;
+        let chunks = match only {
+            Some(indices) => Arc::new(indices.chunks(PICKED_AT_ONCE).map(<[u32]>::to_vec).collect()),
+            None => shard.chunks().await?,
+        };
         let order = chunks.concat();
         let mut used = UsedColumns::open(shard, elsewhere, used, names, &order).await?;
         let mut fields = shard.snapshot.filterable();
@@ -74,7 +83,10 @@ impl Scan<'_> {
             return Ok(Err(Failure::Columns(reason)));
         }
         for (chunk, indices) in chunks.iter().enumerate() {
-            let of_chunk = shard.properties(&fields, &chunks, chunk..chunk + 1).await?;
+            let of_chunk = match only {
+                Some(_) => picked_properties(shard, &fields, indices).await?,
+                None => shard.properties(&fields, &chunks, chunk..chunk + 1).await?,
+            };
             let mut done = 0;
             while done < indices.len() {
                 let (count, columns) = used.next(indices.len() - done).await?;
@@ -103,6 +115,20 @@ impl Scan<'_> {
         }
         Ok(Ok(state))
     }
+}
+
+/// Some properties of the vertices at some indices.
+async fn picked_properties(
+    shard: &ShardColumns<'_>,
+    fields: &[usize],
+    indices: &[u32],
+) -> Result<Vec<Arc<Column>>, Fault> {
+    let mut columns = Vec::new();
+    for &field in fields {
+        let order = shard.order().await?;
+        columns.push(shard.property_of(field, &order, indices, &mut { Allowance::UNLIMITED }).await?.into());
+    }
+    Ok(columns)
 }
 
 /// Those of the `names` that are properties, and their positions among the snapshot's fields.

@@ -1,7 +1,9 @@
 //! One session with the leader: orders come in, each becomes a task, and reports go out.
 //!
 //! Every task that a session starts ends with it, since the leader treats a broken session as a failure of the node. Its
-//! layouts are [kept](crate::kept_layouts), in case they are ordered again.
+//! layouts are [kept](crate::layouts), in case they are ordered again.
+
+mod building;
 
 use std::collections::BTreeMap;
 use std::ops::ControlFlow::{self, Break, Continue};
@@ -9,7 +11,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, Term, heartbeat};
 use phantom_runtime::memory::Precedence;
 use phantom_storage::{Failure, Kind, Object};
@@ -18,11 +19,10 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::warn;
 
-use crate::build::build;
+use self::building::Preparation;
 use crate::context::Context;
 use crate::health::{self, Monitor};
 use crate::leader::{self, Connection};
-use crate::local_graph::LocalGraph;
 use crate::pass::Requests;
 use crate::probe::{self, probe};
 use crate::questions::Questions;
@@ -47,7 +47,7 @@ pub enum Ending {
 pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
     let Connection { coordinator, mut reports, mut orders, cluster, epoch, failure_timeout } = connection;
     let heartbeat = heartbeat(failure_timeout.min(node.config.failure_timeout));
-    let (queue, mut unsent) = ReportQueue::new(&node.workers);
+    let (queue, mut unsent) = ReportQueue::new(&node.workers, &node.network);
     let receive_orders = async {
         if !leader::record_cluster(node, cluster).await {
             return Ending::Disconnected;
@@ -113,10 +113,6 @@ async fn report_leaving(node: &Context, reports: &ReportQueue) -> ! {
     std::future::pending().await
 }
 
-/// Where a load or a build leaves its graph. Stopping the run drops the cell, and with it the graph, even one that
-/// is put there a moment later.
-type GraphCell = Arc<Mutex<Option<Arc<LocalGraph>>>>;
-
 /// How later orders reach a pass.
 struct PassControls {
     routes: LatestRoutes,
@@ -128,10 +124,9 @@ struct Session {
     reports: ReportQueue,
     epoch: Epoch,
     runs: BTreeMap<RunId, RunHandle>,
-    /// By the run that built each. They outlive the epoch.
-    graphs: BTreeMap<RunId, GraphCell>,
     /// For each pass.
     passes: BTreeMap<RunId, PassControls>,
+    preparation: Option<Preparation>,
     tasks: JoinSet<()>,
     deletions: mpsc::UnboundedSender<Vec<Object>>,
     silences: Silences,
@@ -153,8 +148,8 @@ impl Session {
             reports,
             epoch,
             runs: BTreeMap::new(),
-            graphs: BTreeMap::new(),
             passes: BTreeMap::new(),
+            preparation: None,
             tasks,
             deletions,
         };
@@ -173,7 +168,9 @@ impl Session {
             Order::Bear(is_borne) => self.silences.hear(is_borne),
             Order::Epoch(epoch) => self.enter_epoch(epoch),
             Order::Load(id, order) => {
-                let cell = self.graphs.entry(id).or_default().clone();
+                self.preparation = None;
+                self.node.layouts.drop_kept();
+                let cell = self.node.layouts.open(id);
                 let open = self.node.open_loads.resume(order.load, order.plan);
                 let input = load::reader(&self.node, &order);
                 let own_input = input.clone();
@@ -202,25 +199,13 @@ impl Session {
                 let spill = async move { workers.blocking(move || saved.spill()).await };
                 self.tasks.spawn(self.node.stopped_runs.followed_by(spill));
             }
-            Order::Build(id, order) => {
-                // The snapshot's load may have built it, and may have ended since the leader gave this order.
-                let of_ended_load = self.graphs.get(&order.snapshot.id).and_then(|cell| cell.lock().clone());
-                let of_loads = self.node.open_loads.layouts().into_iter().chain(of_ended_load);
-                let built =
-                    of_loads.chain(self.node.kept_layouts.take_all()).find(|graph| graph.satisfies(&order));
-                let cell = self.graphs.entry(id).or_default().clone();
-                self.start(id, |run| async move {
-                    let graph = match built {
-                        Some(graph) => graph.of_snapshot(order.snapshot),
-                        None => build(&run, order).await?,
-                    };
-                    let built = Event::Built(graph.census, graph.fetched_bytes);
-                    *cell.lock() = Some(graph.into());
-                    Ok(built)
-                });
-            }
+            Order::Build(id, order) => self.build(id, order),
+            Order::KeepSeat(id) => self.node.layouts.keep(id),
+            Order::PrepareSeat(id, order) => self.prepare(id, order),
             Order::Pass(id, order) => {
-                let graph = self.graphs.get(&order.layout).and_then(|cell| cell.lock().clone());
+                // It was promised no memory.
+                self.preparation = None;
+                let graph = self.node.layouts.get(order.layout);
                 let graph = graph.expect("a pass is ordered only on a layout that was reported built");
                 let routes = LatestRoutes::new(order.routes.clone().into(), graph.peers.members.clone());
                 let (requests, latest) =
@@ -242,7 +227,7 @@ impl Session {
             Order::Checkpoint(id) => self.ask_pass(id, |requests| requests.checkpoints += 1),
             Order::Stop(id) => {
                 self.runs.remove(&id);
-                self.graphs.remove(&id);
+                self.node.layouts.remove(id);
             }
             Order::Repair(task) => {
                 self.tasks.spawn(repair(self.node.clone(), self.reports.clone(), task));
@@ -250,7 +235,7 @@ impl Session {
             Order::Delete(objects) => {
                 for snapshot in objects.iter().filter(|object| object.kind == Kind::Snapshot) {
                     self.node.cache.forget(RunId(snapshot.run));
-                    self.node.kept_layouts.forget(RunId(snapshot.run));
+                    self.node.layouts.drop_kept_of(RunId(snapshot.run));
                     self.node.reshaping.shelves.forget(RunId(snapshot.run));
                 }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
@@ -333,7 +318,6 @@ impl Session {
     where
         F: Future<Output = Result<Event, Fault>> + Send + 'static,
     {
-        drop(self.node.kept_layouts.take_all());
         let node = self.node.clone();
         let reports = self.reports.clone();
         reports.report_processor_time();
@@ -356,7 +340,7 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.node.kept_layouts.keep(self.graphs.values().filter_map(|cell| cell.lock().clone()));
+        self.node.layouts.keep_all();
     }
 }
 

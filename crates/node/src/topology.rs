@@ -14,13 +14,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use phantom_format::graph::{Malformed, Piece, ShardId, Topology, block_ranges, decode_keys, omit_blocks};
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
-use phantom_runtime::{Workers, memory};
+use phantom_runtime::Workers;
+use phantom_runtime::memory::{self, Precedence};
 use phantom_storage::BlobId;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
+use crate::columns::{self, ShardColumns};
 use crate::context::Context;
 use crate::run::{FETCHED_AT_ONCE, Run};
 
@@ -36,6 +38,8 @@ const CUT_AT_ONCE: usize = 4;
 struct Excerpt {
     blob: BlobId,
     omitted: Vec<u32>,
+    /// If the snapshot has several segments, what it takes to merge them. A holder does that once for all groups.
+    to_merge: Option<(Snapshot, Route)>,
 }
 
 impl Request for Excerpt {
@@ -60,7 +64,19 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
     })
 }
 
-async fn cut(node: &Context, Excerpt { blob, omitted }: Excerpt) -> Result<Bytes, String> {
+async fn cut(node: &Arc<Context>, Excerpt { blob, omitted, to_merge }: Excerpt) -> Result<Bytes, String> {
+    let omit = move |stored: &[u8]| omit_blocks(stored, |other| omitted.binary_search(&other.0).is_ok());
+    if let Some((snapshot, route)) = to_merge {
+        let holder = node.clone();
+        let merge = async move {
+            let shard = ShardColumns { node: &holder, snapshot: &snapshot, route: &route, sharing: true };
+            let merged = shard.piece(Piece::TOPOLOGY).await?;
+            Ok::<_, Fault>(memory::with_room(merged.len(), || omit(&merged))?.into())
+        };
+        // If there is no room here, the caller merges them itself.
+        let excerpt = node.workers.drive_in_spare_memory(Precedence::ForClient, merge).await;
+        return excerpt.map_err(|error| error.to_string())?.map_err(|fault| fault.to_string());
+    }
     // The shard and its excerpt are held at once. If they do not fit, the caller fetches the whole, which can go in slices.
     let size = node.store.size(blob).await.map_err(|error| error.to_string())?;
     if 2 * size > Shares::of(node.config.memory).slack / 2 {
@@ -68,7 +84,7 @@ async fn cut(node: &Context, Excerpt { blob, omitted }: Excerpt) -> Result<Bytes
         node.workers.blocking(check).await.map_err(|error| error.to_string())?;
     }
     let (stored, room) = node.store.get_to_send(blob).await.map_err(|error| error.to_string())?;
-    let cut = move || omit_blocks(&stored, |other| omitted.binary_search(&other.0).is_ok());
+    let cut = move || omit(&stored);
     Ok(room.fill(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into()))
 }
 
@@ -131,21 +147,26 @@ async fn fetch_topology(
     route: &Route,
     earlier: &[&Route],
 ) -> Result<Fetched, Fault> {
-    let blob = Snapshot::blob(snapshot.id, route.shard, Piece::TOPOLOGY);
-    let Some((first, others)) = route.sources.split_first().filter(|_| !is_local(node, route)) else {
-        return Ok(Fetched::Whole(node.replicas.fetch(blob, &route.sources).await?));
+    let whole = async |route: &Route| {
+        ShardColumns { node, snapshot, route, sharing: true }.piece(Piece::TOPOLOGY).await.map(Fetched::Whole)
     };
+    let Some((first, others)) = route.sources.split_first().filter(|_| !is_local(node, route)) else {
+        return whole(route).await;
+    };
+    let blob = Snapshot::blob(snapshot.id, route.shard, Piece::TOPOLOGY);
+    let to_merge = columns::is_merged(snapshot, Piece::TOPOLOGY).then(|| (snapshot.clone(), route.clone()));
     let mut omitted: Vec<_> = earlier.iter().map(|route| route.shard).collect();
     omitted.sort_unstable();
     let pace = node.replicas.pace();
     let asked_at = Instant::now();
     let mut excerpt = pin!(async {
-        let (outcome, mut bulk) = node.client.call_bulk(first, &Excerpt { blob, omitted }, &[]).await.ok()?;
+        let (outcome, mut bulk) =
+            node.client.call_bulk(first, &Excerpt { blob, omitted, to_merge }, &[]).await.ok()?;
         pace.note_answer(asked_at);
         outcome.ok().and(bulk.pop()).map(Fetched::Excerpt)
     });
-    let sources = [others, std::slice::from_ref(first)].concat();
-    let whole = async { Ok(Fetched::Whole(node.replicas.fetch(blob, &sources).await?)) };
+    let first_last = Route { sources: [others, std::slice::from_ref(first)].concat(), ..route.clone() };
+    let whole = whole(&first_last);
 
     let ShardSize(vertices, _) = snapshot.shards[route.shard as usize];
     let late = async {
@@ -241,11 +262,12 @@ mod tests {
         let config = Config { memory: Some(LIMIT), ..Config::for_tests() };
         let network = Network::tcp(Secret::new(b"a secret for these tests"));
         let disk = Arc::new(MemoryDisk::default());
-        let node = Context::open(config, network, disk, Workers::inline()).await.unwrap();
+        let node = Arc::new(Context::open(config, network, disk, Workers::inline()).await.unwrap());
         let blob = Snapshot::blob(RunId(1), 0, Piece::TOPOLOGY);
         node.store.write(0, vec![(blob, vec![0xff; SIZE].into())]).await.unwrap();
         node.store.sync(0, vec![blob]).await.unwrap();
-        let refusal = async || cut(&node, Excerpt { blob, omitted: Vec::new() }).await.err().unwrap();
+        let refusal =
+            async || cut(&node, Excerpt { blob, omitted: Vec::new(), to_merge: None }).await.err().unwrap();
 
         // While there is room it is read, and found not to be a topology.
         assert!(!refusal().await.contains("MiB of memory"));

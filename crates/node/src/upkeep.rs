@@ -3,12 +3,14 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use phantom_protocol::{DiskState, STRETCH};
 use phantom_storage::{Disk, Object, Stock, Store};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
-use tracing::{debug, warn};
+use tracing::{debug, info, warn};
 
 use crate::context::Context;
+use crate::watchdog::{TICK, patience};
 
 /// The search for bit rot is slow enough to go unnoticed beside a pass.
 const SCRUB_BYTES_A_SECOND: u64 = 8 << 20;
@@ -108,4 +110,19 @@ pub async fn discard(store: Store, packs: Vec<u64>) {
 pub async fn stock(node: &Context) -> Stock {
     let store = node.store.clone();
     node.workers.blocking(move || store.stock()).await
+}
+
+/// Watches the disk for as long as it is polled. It logs nothing while the disk stalls, because the log may be on it.
+pub async fn watch_disk(node: &Context) {
+    let timeout = node.config.failure_timeout;
+    loop {
+        sleep(TICK).await;
+        let stretch = if node.network.silence_timeout() > timeout { STRETCH } else { 1 };
+        let earlier = node.disk.watchdog().verdict();
+        let verdict = node.disk.watchdog().tick(patience(timeout) * stretch);
+        node.store.give_up_waiting(verdict == DiskState::Hung);
+        if verdict == DiskState::Answering && earlier != verdict {
+            info!(was = ?earlier, "the disk answers again");
+        }
+    }
 }

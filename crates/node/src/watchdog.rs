@@ -10,13 +10,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::{DiskState, STRETCH};
-use tokio::time::sleep;
-use tracing::info;
+use phantom_protocol::DiskState;
 
-use crate::context::Context;
-
-const TICK: Duration = Duration::from_secs(1);
+pub const TICK: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(4);
 /// A call has this many failure timeouts, and never less than the least: a disk is no quicker because its network is.
 const TIMEOUTS: u32 = 4;
@@ -92,19 +88,9 @@ impl Watchdog {
     }
 }
 
-/// Watches the disk for as long as it is polled. It logs nothing while the disk stalls, because the log may be on it.
-pub async fn run(node: &Context) {
-    let timeout = node.config.failure_timeout;
-    loop {
-        sleep(TICK).await;
-        let stretch = if node.network.silence_timeout() > timeout { STRETCH } else { 1 };
-        let earlier = node.disk.watchdog().verdict();
-        let verdict = node.disk.watchdog().tick(LEAST_PATIENCE.max(timeout * TIMEOUTS) * stretch);
-        node.store.give_up_waiting(verdict == DiskState::Hung);
-        if verdict == DiskState::Answering && earlier != verdict {
-            info!(was = ?earlier, "the disk answers again");
-        }
-    }
+/// How long a call may take in a cluster that has this `failure_timeout`.
+pub fn patience(failure_timeout: Duration) -> Duration {
+    LEAST_PATIENCE.max(failure_timeout * TIMEOUTS)
 }
 
 #[cfg(test)]

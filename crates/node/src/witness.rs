@@ -8,7 +8,6 @@ use phantom_storage::{Result, Store};
 use tokio::time::Instant;
 
 use crate::keeping::KEPT;
-use crate::leader::CLUSTER;
 
 /// The names under which the disk remembers the latest stamp and the milestones.
 const STAMP: &str = "stamp";
@@ -21,6 +20,9 @@ const FIRST_USE: &str = "first_use";
 /// The stamp that it had when it was drained, and the checksum of its name then.
 const DRAINED_AT: &str = "drained_at";
 const DRAINED_AS: &str = "drained_as";
+
+/// The name under which the disk remembers its cluster.
+pub const CLUSTER: &str = "cluster";
 
 pub struct Witness {
     started: Instant,

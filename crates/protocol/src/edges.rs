@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Fault, Route, Snapshot};
 
-/// Has one node gather a page of rows. It answers with the number of rows in all pages, and the bulk has the page's
-/// encoded columns. The rows are always in the same order.
+/// Has one node gather a page of rows. The answer's bulk has the page's encoded columns.
+/// The rows are always in the same order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PickEdges {
     /// Which rows, and which of their columns.
@@ -24,7 +24,16 @@ pub struct PickEdges {
 
 impl Request for PickEdges {
     const NAME: &str = "node.pick_edges";
-    type Response = Result<u64, Fault>;
+    type Response = Result<EdgesFound, Fault>;
+}
+
+/// What a [`PickEdges`] has found beside its page.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EdgesFound {
+    /// How many rows all pages have.
+    pub rows: u64,
+    /// The positions of the ids that are no vertex's.
+    pub unknown: Vec<usize>,
 }
 
 /// What every node that helps with a [`PickEdges`] must know.
@@ -40,4 +49,17 @@ pub struct EdgeQuery {
     pub filter: Option<String>,
     /// The positions among those fields of the columns to send.
     pub columns: Vec<usize>,
+    /// Which of the rows that pass the filter each vertex picks, unless it is all of them.
+    pub latest: Option<Latest>,
+}
+
+/// A vertex's latest rows.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Latest {
+    /// How many they are at most.
+    pub count: u64,
+    /// The position among the edge columns of their time, which is among the columns to send. Without one, any rows will do.
+    pub time: Option<usize>,
+    /// Whether the rows that leave the vertex count, and whether those that arrive there do.
+    pub sides: [bool; 2],
 }

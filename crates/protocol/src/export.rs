@@ -56,6 +56,8 @@ pub struct ExportedResult {
     pub output: Object,
     /// What the table calls them. For a result that has only `id`, a joined table has one that says who has a row.
     pub names: Vec<String>,
+    /// As in its [`Answer`](crate::Answer). With any, it is all of its table, which has no `id`.
+    pub pieces: Vec<u32>,
 }
 
 /// One shard of one of a plan's tables.

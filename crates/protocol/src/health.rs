@@ -31,6 +31,12 @@ pub struct Vitals {
     pub tail_room: Option<u64>,
     /// How many of its compute threads its affinity and its quota let it run at once.
     pub cores: usize,
+    /// How many cores its host has for all the nodes on it, or 0 if that is not known.
+    #[serde(default)]
+    pub host_cores: usize,
+    /// The share of the time that its cores wanted which their host gave to others, if they wanted enough to tell.
+    #[serde(default)]
+    pub stolen: Option<f64>,
     /// Whether one of its timers was late, for whatever reason.
     pub was_stalled: bool,
     /// For how long the process has run.

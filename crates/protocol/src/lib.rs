@@ -21,27 +21,33 @@ mod order;
 mod report;
 mod route;
 mod rows;
+mod segments;
 mod snapshot;
 mod splits;
+mod vertex;
 mod whereabouts;
 
 pub use allowance::{Allowance, Usage};
 pub use cut_blob::CutBlob;
-pub use edges::{EdgeQuery, PickEdges};
+pub use edges::{EdgeQuery, EdgesFound, Latest, PickEdges};
 pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};
 pub use order::{
-    Awaited, Build, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, RouteVersion, Sum,
+    Awaited, Build, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, Resumed, RouteVersion,
+    Sum,
 };
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{
-    Answer, Answers, Event, Fault, Hello, Milestones, NodeHello, Report, Roll, SilentMount, check_sampled_ids,
+    Answer, Answers, Event, Fault, Hello, Milestones, NodeHello, Report, Roll, Seat, SilentMount,
+    check_sampled_ids,
 };
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
+pub use segments::SegmentId;
 pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};
 pub use splits::StoredSplit;
+pub use vertex::{FindVertex, ReadVertex};
 pub use whereabouts::{Found, HeldSplit, Sought, Sources};

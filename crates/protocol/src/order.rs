@@ -11,7 +11,9 @@ use phantom_storage::{Note, Object, Want};
 use phantom_transport::{Address, Epoch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Allowance, ClusterId, Directory, Export, LaneSet, Measurement, Route, RunId, Snapshot};
+use crate::{
+    Allowance, ClusterId, Directory, Export, LaneSet, Measurement, Route, RunId, SegmentId, Snapshot,
+};
 
 /// A message from the leading coordinator.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -85,6 +87,10 @@ pub enum Order {
     Permitted(bool),
     /// Whatever lacked a copy when the node joined has it now, as far as it can be rebuilt. So the next machine may be stopped.
     Ready,
+    /// This layout has lost a member. Keep your part while there is room, since its seat may be ordered built again.
+    KeepSeat(RunId),
+    /// Build and keep a part whose node may soon be given up, unless other work comes first. No epoch ends this.
+    PrepareSeat(RunId, Build),
 }
 
 /// The group of nodes that shares a load or a layout, as one of them is told of it.
@@ -96,6 +102,19 @@ pub struct Peers {
     pub ranks: Arc<[u32]>,
     /// The receiver's rank.
     pub rank: usize,
+}
+
+impl Peers {
+    /// Whether its receiver has the same seat in both, whoever has the others.
+    pub fn has_same_seat(&self, other: &Self) -> bool {
+        self.rank == other.rank && self.ranks == other.ranks
+    }
+
+    /// Of one item for each shard, those of its receiver's shards.
+    pub fn own<T: Clone>(&self, by_shard: &[T]) -> Vec<T> {
+        let own = by_shard.iter().zip(&*self.ranks).filter(|&(_, &rank)| rank as usize == self.rank);
+        own.map(|(item, _)| item.clone()).collect()
+    }
 }
 
 /// How many times a pass has been rerouted. What was stored counts only if its version is still the latest.
@@ -140,11 +159,13 @@ pub struct Load {
     pub allowance: Option<Allowance>,
     /// Where its edges come from.
     pub origins: Arc<Origins>,
-    /// The snapshot whose placement it may keep, or whose rows it carries over.
+    /// The snapshot whose placement it may keep, or whose segments it inherits.
     pub like: Option<Like>,
+    /// The earlier attempt that it goes on from, if one has numbered the vertices.
+    pub resumed: Option<Resumed>,
     /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
     pub stored_splits: Vec<crate::HeldSplit>,
-    /// The stored splits of which it must have a sound copy before it reports the load done.
+    /// The stored splits and the inherited segments of which it must have a sound copy before it reports the load done.
     pub copies: Vec<Want>,
 }
 
@@ -166,7 +187,20 @@ pub struct Like {
     pub snapshot: RunId,
     /// Its placement, if that may be kept.
     pub earlier: Option<Earlier>,
+    /// All its segments.
+    pub segments: Vec<SegmentId>,
     /// Where those of its shards are that the node reads.
+    pub routes: Vec<Route>,
+}
+
+/// An earlier attempt at a load, as one node of a later one needs to know it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Resumed {
+    /// That attempt.
+    pub run: RunId,
+    /// Its numbering.
+    pub numbered: Arc<phantom_ingest::Numbered>,
+    /// Where it has stored the shards that the node builds.
     pub routes: Vec<Route>,
 }
 

@@ -1,6 +1,7 @@
 //! What a node tells its coordinator.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -66,8 +67,23 @@ pub struct NodeHello {
     /// Whether its disk hangs. It then lists nothing, and asks only for that to be known.
     #[serde(default)]
     pub is_disk_hung: bool,
+    /// The parts of layouts that it has in memory.
+    pub seats: Vec<Seat>,
     /// All that is on its disk.
     pub stock: Stock,
+}
+
+/// A node's place in a layout. Its part follows from that alone, whichever nodes have the other seats.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Seat {
+    /// The run that built it.
+    pub layout: RunId,
+    /// What is laid out.
+    pub snapshot: RunId,
+    /// For each shard, the rank that computes on it.
+    pub ranks: Arc<[u32]>,
+    /// The node's rank.
+    pub rank: usize,
 }
 
 impl NodeHello {
@@ -122,10 +138,13 @@ pub enum Report {
     Heartbeat(Vitals),
     /// It has been told to stop, and will when its session ends or in a few seconds.
     Leaving,
-    /// The processor time that the node has used since it last said, for whatever work.
+    /// The processor time that the node has used since it last said, and what it has sent, for whatever work.
     Processor {
         /// In core-seconds.
         used: f64,
+        /// The bytes that it has written to other processes of the cluster.
+        #[serde(default)]
+        sent: u64,
         /// Within how many of the last seconds.
         period: f64,
     },
@@ -168,6 +187,8 @@ pub enum Report {
 pub enum Event {
     /// How far a load has come, from 0 to 1. Only rank 0 says.
     Loading(f64),
+    /// The node's keys and ids are fsynced at all their replicas, and a later attempt could go on from them. Rank 0 says how.
+    Numbered(Option<Arc<phantom_ingest::Numbered>>),
     /// The node's keys, ids and topologies are fsynced at all their replicas. It says how much memory the rest of the
     /// load needs, unless that is all that it was given. Rank 0 adds the summary so far.
     TopologyStored(Option<u64>, Option<Summary>),
@@ -221,6 +242,8 @@ pub enum Event {
     Used(Usage),
     /// A split that the node has read is fsynced at these nodes.
     SplitStored(crate::StoredSplit, Vec<Address>),
+    /// From now on a pass takes no more than so many bytes on any member, and all have freed the rest. Only rank 0 says.
+    Needs(u64),
 }
 
 /// A mount or a bucket that has left a call unanswered.
@@ -258,6 +281,9 @@ pub struct Answer {
     /// Whether it reached its tolerance, if it has one. Every node says the same.
     #[serde(default)]
     pub converged: Option<bool>,
+    /// By shard, how many pieces it is stored as, unless it is keyed by vertex and so has one part for each.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pieces: Vec<u32>,
 }
 
 impl Answer {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use phantom_format::columns::decimal::Precision;
+use phantom_format::graph::Ranking;
 use phantom_format::jobs::Id;
 use phantom_storage::Object;
 use phantom_transport::Request;
@@ -47,7 +48,7 @@ pub struct StoredResult {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Pick {
     /// So many leading rows.
-    Top(usize),
+    Top(usize, Ranking),
     /// Those of these distinct vertices, in their order.
     Ids(Vec<Id>),
     /// The end of the path to this vertex, or all of it if it is short.

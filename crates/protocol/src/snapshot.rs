@@ -7,7 +7,7 @@ use phantom_layout::Mirroring;
 use phantom_storage::{self as storage, BlobId, Object};
 use serde::{Deserialize, Serialize};
 
-use crate::RunId;
+use crate::{RunId, SegmentId};
 
 /// A loaded graph's shape.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub struct Snapshot {
     /// The edge columns that it keeps. With any it keeps every row, and otherwise one for each edge.
     #[serde(default)]
     pub edge_fields: Vec<Field>,
-    /// By shard, how many pieces those are stored as. It is empty if there are none.
+    /// By shard, how many pieces those of its own segment are stored as. It is empty if there are none.
     #[serde(default)]
     pub row_pieces: Vec<u32>,
     /// By shard, how many ends of those rows it has. It is empty if there are none, or if an earlier build loaded them.
@@ -37,6 +37,9 @@ pub struct Snapshot {
     /// Whether its vertex table had a column `id` beside that of its ids, so that a job may mean either by that name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_another_id: bool,
+    /// The segments of earlier loads that it lists beside its own, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub inherited: Vec<SegmentId>,
 }
 
 /// How many vertices a shard has, and how many pieces its ids and its body are stored as.
@@ -44,6 +47,23 @@ pub struct Snapshot {
 pub struct ShardSize(pub u32, pub u32);
 
 impl Snapshot {
+    /// One that has no shard and no column.
+    pub fn empty(id: RunId) -> Self {
+        Self {
+            id,
+            fields: Vec::new(),
+            text_ids: false,
+            mirroring: Mirroring::default(),
+            shards: Vec::new(),
+            edge_fields: Vec::new(),
+            row_pieces: Vec::new(),
+            row_ends: Vec::new(),
+            chunks: Vec::new(),
+            has_another_id: false,
+            inherited: Vec::new(),
+        }
+    }
+
     /// How many pieces a shard has in the snapshot's [ids](RunId::ids).
     const ID_PIECES: u32 = Piece::TOPOLOGY.0 as u32;
 
@@ -67,15 +87,36 @@ impl Snapshot {
             row_ends,
             chunks: summary.shards.iter().map(|shard| shard.chunks).collect(),
             has_another_id: source.has_another_id(),
+            inherited: Vec::new(),
         }
     }
 
-    /// The objects that it is stored as, each with the number of pieces in every shard.
+    /// All its segments. Its own is the last.
+    pub fn segments(&self) -> impl Iterator<Item = SegmentId> {
+        let own = SegmentId { run: self.id, is_first: self.inherited.is_empty() };
+        self.inherited.iter().copied().chain([own])
+    }
+
+    /// The objects that the jobs on it read, apart from its stored splits. Those that it lacks are never stored or listed.
+    pub fn read_objects(&self) -> Vec<Object> {
+        let of_segments =
+            self.segments().flat_map(SegmentId::read_objects).filter(|&it| it != self.id.body());
+        [self.id.body(), self.id.ids()].into_iter().chain(of_segments).collect()
+    }
+
+    /// The objects that its load has stored, each with the number of pieces in every shard.
     pub fn objects(&self) -> impl Iterator<Item = (Object, Vec<u32>)> {
         let pieces = |series| match series {
             Series::Ids => vec![Self::ID_PIECES; self.shards.len()],
             Series::Body => self.shards.iter().map(|ShardSize(_, pieces)| pieces - Self::ID_PIECES).collect(),
             Series::Rows => self.row_pieces.clone(),
+            Series::Blocks => {
+                if self.inherited.is_empty() {
+                    Vec::new()
+                } else {
+                    vec![1; self.shards.len()]
+                }
+            }
             // Only the leader needs to know of those.
             Series::Origins => Vec::new(),
         };

@@ -33,7 +33,7 @@ pub struct Sources {
     /// The snapshot.
     pub snapshot: Arc<Snapshot>,
     /// By shard. The first holder of each is the most likely to have its splits too.
-    pub routes: Vec<Route>,
+    pub routes: Arc<[Route]>,
 }
 
 /// A split, and the nodes to ask for it.

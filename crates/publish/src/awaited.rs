@@ -89,7 +89,7 @@ impl Notes {
                 State::Lacking => table.is_later_than(&note.table),
                 _ => note.table.job == table.job,
             };
-            read(&place)?.iter().filter(is_outdone).try_for_each(|note| place.remove(&note.name))
+            read(&place)?.iter().filter(is_outdone).try_for_each(|note| place.erase(&note.name))
         };
         // Whoever takes the last note away removes the folder, and may do so meanwhile.
         self.as_far_as_allowed(write().or_else(|error| match error.kind() {
@@ -113,7 +113,7 @@ impl Notes {
             State::Lacking => !(has_come && has_ended(note)),
         };
         self.as_far_as_allowed(self.parent.child(&self.name).and_then(|place| {
-            notes.iter().filter(|note| !is_needed(note)).try_for_each(|note| place.remove(&note.name))?;
+            notes.iter().filter(|note| !is_needed(note)).try_for_each(|note| place.erase(&note.name))?;
             self.parent.store().remove_folder(&self.parent.reach(&self.name))
         }))
     }

@@ -2,16 +2,11 @@
 
 use std::io;
 
-use super::origin::Origin;
-use super::{
-    DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, RESULT_FILE, STAGED_PREFIX, SUCCESS_FILE, surroundings, turn,
-};
-use crate::owners;
-use phantom_store::Error;
-use phantom_store::{Entry, Kind, Place};
+use phantom_store::{Entry, Error, Kind, Place};
 
-/// What follows the name of a file that is set aside. DuckDB looks into hidden folders, and would read `*.parquet` there.
-pub const ASIDE_SUFFIX: &str = ".phantom-aside";
+use crate::names::{self, exported_part, is_download, is_draft, is_staged, is_table_name};
+use crate::origin::Origin;
+use crate::{SUCCESS_FILE, surroundings, traces};
 
 /// How often a folder is listed again, if it changes while its files are read.
 const RELISTINGS: usize = 8;
@@ -38,7 +33,7 @@ pub struct Contents {
 
 pub struct OwnFile {
     pub name: String,
-    /// Absent if the file is damaged, or half removed.
+    /// Absent if the file is damaged, half removed, or only claimed.
     pub origin: Option<Origin>,
 }
 
@@ -93,20 +88,23 @@ impl Contents {
         for (entry, origin) in entries.iter().zip(place.for_each(entries, origin)?) {
             let name = entry.name.clone();
             let has_version = exported_part(&name).is_some_and(|(named, _)| Some(named) == version);
-            let is_buried = is_download(&name) && turn::is_tombstone(place, entry)?;
+            let is_buried = is_download(&name) && traces::is_tombstone(place, entry)?;
+            let is_claim = origin.is_none() && is_table_name(&name) && traces::is_claim(place, entry)?;
             match entry.kind {
-                Kind::File if origin.is_some() || has_version || is_buried => {
+                Kind::File if origin.is_some() || has_version || is_buried || is_claim => {
                     contents.visible.push(OwnFile { name, origin })
                 }
                 Kind::File if is_staged(&name) => contents.staged.push(name),
-                Kind::File if turn::is_naming(&name) => contents.namings.push(name),
+                Kind::File if names::is_naming(&name) => contents.namings.push(name),
                 Kind::File if is_draft(&name) => {
                     // A download locks its draft for as long as it runs.
                     contents.drafts.extend((!place.store().is_locked(&place.reach(&name))).then_some(name));
                 }
-                Kind::Folder if turn::is_turn(&name) => contents.has_turns |= !turn::has_ended(place, &name)?,
+                Kind::Folder if names::is_turn(&name) => {
+                    contents.has_turns |= !traces::has_ended(place, &name)?
+                }
                 _ if name == SUCCESS_FILE => marker = Some(entry),
-                _ if name.starts_with(owners::MARK_PREFIX) => {}
+                _ if name.starts_with(names::MARK_PREFIX) => {}
                 _ => others.push(entry),
             }
         }
@@ -115,7 +113,7 @@ impl Contents {
             // A marker that stands alone was left when someone moved the result away.
             let marks_ours = !contents.visible.is_empty() || others.is_empty();
             let is_empty = marker.kind == Kind::File && marker.len == 0;
-            contents.is_marker_buried = marks_ours && turn::is_tombstone(place, marker)?;
+            contents.is_marker_buried = marks_ours && traces::is_tombstone(place, marker)?;
             contents.has_marker = (marks_ours && is_empty) || contents.is_marker_buried;
             if !contents.has_marker {
                 let reason = "this marks files that Phantom did not write; choose another folder";
@@ -124,46 +122,4 @@ impl Contents {
         }
         Ok(contents)
     }
-}
-
-/// Whether Phantom gives this name to a file of a table.
-pub(super) fn is_table_name(name: &str) -> bool {
-    is_download(name) || exported_part(name).is_some()
-}
-
-pub(super) fn is_download(name: &str) -> bool {
-    without_aside_suffix(name) == RESULT_FILE
-}
-
-fn without_aside_suffix(name: &str) -> &str {
-    name.strip_suffix(ASIDE_SUFFIX).unwrap_or(name)
-}
-
-/// Reads `part-VERSION-SHARD.parquet`, or `part-VERSION-SHARD-TURN.parquet`.
-pub(super) fn exported_part(name: &str) -> Option<(&str, u32)> {
-    let stem = without_aside_suffix(name).strip_prefix("part-")?.strip_suffix(".parquet")?;
-    let before_turn = || stem.rsplit_once('-').filter(|(_, turn)| is_hash(turn)).map(|(rest, _)| rest);
-    version_and_shard(stem).or_else(|| version_and_shard(before_turn()?))
-}
-
-/// Reads `VERSION-SHARD`.
-pub fn version_and_shard(text: &str) -> Option<(&str, u32)> {
-    let (version, shard) = text.split_once('-')?;
-    let number = shard.parse().ok().filter(|number| format!("{number:05}") == shard)?;
-    is_hash(version).then_some((version, number))
-}
-
-/// Whether `text` is sixteen hexadecimal digits.
-pub(super) fn is_hash(text: &str) -> bool {
-    text.len() == 16 && text.bytes().all(|byte| byte.is_ascii_hexdigit())
-}
-
-fn is_staged(name: &str) -> bool {
-    name.strip_prefix(STAGED_PREFIX).and_then(|rest| version_and_shard(rest.split('.').next()?)).is_some()
-}
-
-fn is_draft(name: &str) -> bool {
-    name.strip_prefix(DRAFT_PREFIX).is_some_and(|suffix| {
-        suffix.len() == DRAFT_SUFFIX_LENGTH && suffix.bytes().all(|byte| byte.is_ascii_alphanumeric())
-    })
 }

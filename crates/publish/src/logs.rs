@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use phantom_store::{Error, at_once};
+use phantom_store::{Cloud, Error, at_once};
 use phantom_tables::{LOG_NAMES, logged_table_among};
 
 use crate::cannot_write;
@@ -25,7 +25,8 @@ pub fn refuse_logged_table(place: &Place) -> Result<(), Error> {
         return Ok(());
     };
     let reason = format!(
-        "{} is {table}, which names its own files, and Phantom changes nothing in it; choose a folder outside it",
+        "{} is {table}, which names its own files, and Phantom changes nothing in it; choose a folder outside it, \
+         and to add the rows, append them with the table's own writer",
         root.display()
     );
     Err(Error::at(&place.path, reason))
@@ -47,7 +48,9 @@ fn table_at(root: &Path) -> Result<Option<&'static str>, Error> {
 pub(super) fn ways_up(place: &Place) -> [Vec<PathBuf>; 2] {
     let upwards = |path: &Path| {
         // What stands before `..` is not above the folder.
-        let folders = path.ancestors().take_while(|it| *it != Path::new("s3:") && !it.ends_with(".."));
+        let folders = path
+            .ancestors()
+            .take_while(|it| Cloud::just_below(&it.to_string_lossy()).is_none() && !it.ends_with(".."));
         Vec::from_iter(folders.map(Path::to_owned))
     };
     let store = place.store();

@@ -72,7 +72,7 @@ impl Origin {
     /// Reads the label of a file with these `columns`.
     pub(crate) fn from_label(label: &str, columns: &[String]) -> Self {
         let label: Value = serde_json::from_str(label).unwrap_or_default();
-        let choices = ["top", "ids", "path_to"].map(|key| &label[key]);
+        let choices = ["top", "by", "ids", "path_to"].map(|key| &label[key]);
         let listed = label["jobs"].as_array().map(Vec::as_slice);
         let shape = match listed {
             None if choices.iter().all(|choice| choice.is_null()) => Shape::Downloaded,

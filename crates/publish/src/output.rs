@@ -1,4 +1,4 @@
-//! The folder, on a disk or in S3, that holds one downloaded result.
+//! The folder, on a disk or in an object store, that holds one downloaded result.
 //!
 //! A download is written as a draft, and then [published](publish) as [`RESULT_FILE`] in the place of whatever earlier
 //! download or export is there by then. [`withdraw`] removes an earlier table that has no replacement, so that a job that
@@ -18,12 +18,12 @@ pub use crate::{
     DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, LABEL_KEY, Origin, Publisher, RESULT_FILE, SUCCESS_FILE, Shape,
 };
 use phantom_store::file::File;
-use phantom_store::{Error, Mode, Moves, Outage, Place};
+use phantom_store::{Cloud, Error, Mode, Moves, Outage, Place};
 
 /// How the name of the hidden folder begins in which a job's earlier table waits, beside the job's own folder.
 const ASIDE_PREFIX: &str = ".earlier-";
 
-/// Fails if `path` is meant as a URL, but is not one of S3, and so would be taken for a local folder. It fails too if
+/// Fails if `path` is meant as a URL, but is not one of an object store, and so would be taken for a local folder. It fails too if
 /// making the folder would change what one above it is taken for.
 pub fn check_destination(path: &str) -> Result<(), Error> {
     let is_scheme = |text: &str| {
@@ -31,9 +31,14 @@ pub fn check_destination(path: &str) -> Result<(), Error> {
             && text.chars().all(|c| c.is_ascii_alphanumeric() || "+-._".contains(c))
     };
     match path.split_once(":/") {
-        Some((scheme, _)) if is_scheme(scheme) && !path.starts_with("s3://") => {
-            Err(Error::at(path, "Phantom cannot write to such a URL; give a folder, or s3://BUCKET/PREFIX"))
-        }
+        Some(("iceberg", _)) => Err(Error::at(
+            path,
+            "Phantom commits to no table; write Parquet to a folder, and append that with Iceberg's own writer",
+        )),
+        Some((scheme, _)) if is_scheme(scheme) && Cloud::of(path).is_none() => Err(Error::at(
+            path,
+            format!("Phantom cannot write to such a URL; give a folder, or {}", Cloud::URLS),
+        )),
         _ => crate::surroundings::refuse_reserved_names(path),
     }
 }
@@ -54,7 +59,8 @@ pub fn create_parent(path: &str) -> Result<(), Error> {
     Outage::wait_out(|| crate::refuse_logged_table(&place))?;
     Outage::wait_out(|| crate::refuse_enclosing_table(&place))?;
     place.create().map_err(|error| Error::at(format!("cannot create {path}"), error))?;
-    Outage::wait_out(|| crate::refuse_partitions(&place))
+    Outage::wait_out(|| crate::refuse_partitions(&place))?;
+    Outage::wait_out(|| crate::turn::prove(&place).map_err(|error| cannot_write(path, error)))
 }
 
 /// Fails if the `publisher` could not put its table into `folder`, and changes nothing.

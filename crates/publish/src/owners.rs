@@ -5,22 +5,22 @@
 //! folder, the *mark*, says so. No job's name begins with a dot, and no destination may have such a name in it, so no export can make
 //! or remove one.
 //!
-//! Others may be able to add files there, so a mark must show who made it. A disk records that. S3 does not, so there the mark holds a
-//! *seal*: a date, and a signature of that date and the folder. S3 dates every object itself, so a copy that is put back later is void.
+//! Others may be able to add files there, so a mark must show who made it. A disk records that. An object store does not, so there the mark holds a
+//! *seal*: a date, and a signature of that date and the folder. The store dates every object itself, so a copy that is put back later is void.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, UNIX_EPOCH};
 use std::{fs, io};
 
-use phantom_store::s3::Object;
+use phantom_store::objects::Object;
 use phantom_store::{Entry, Error, Kind, Mode, Moves, Place};
 use serde::{Deserialize, Serialize};
 
 use crate::cannot_write;
+use crate::names::MARK_PREFIX;
 
-pub(super) const MARK_PREFIX: &str = ".owner-";
-/// This is written to learn the time by S3's clock. No user has an empty name.
+/// This is written to learn the time by the store's clock. No user has an empty name.
 const CLOCK: &str = MARK_PREFIX;
 /// How much younger than its seal a mark may be.
 const LONGEST_WRITE: Duration = Duration::from_secs(300);
@@ -60,6 +60,7 @@ impl Owner {
         let claim = || {
             let root = Place::at(root);
             root.create()?;
+            crate::turn::prove(&root)?;
             let place = root.create_child(name, Mode::Private)?;
             let entries = place.entries()?;
             if self.is_marked(&root, &place, &entries)? {

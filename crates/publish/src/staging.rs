@@ -1,4 +1,4 @@
-//! A table that many nodes write into one folder, on a shared disk or in S3, with a file for each shard.
+//! A table that many nodes write into one folder, on a shared disk or in an object store, with a file for each shard.
 //!
 //! Nodes only [stage](Folder::stage) files, under hidden names that readers skip. Once all are there, the leader
 //! [publishes](Folder::begin_publishing) them. So an earlier table stays whole until its successor is, and a node that wakes
@@ -24,7 +24,7 @@ use phantom_store::{Error, Mode, NewFile, Place, if_there};
 /// Where a table goes, and which table it is.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Folder {
-    /// An absolute path or an `s3://` prefix, with no slash at its end.
+    /// An absolute path or a prefix in an object store, with no slash at its end.
     pub path: String,
     /// How many of the path's last names lie in an export root. No link is followed at these, nor ever at the last.
     pub depth_in_root: usize,
@@ -123,6 +123,7 @@ impl Folder {
         let survey = || {
             let mode = if self.is_joined() { Mode::Private } else { Mode::Inherited };
             let place = self.open_parent()?.create_child(self.name(), mode)?;
+            crate::turn::prove(&place)?;
             Ok((Contents::of(&place, Some(&self.version))?, place))
         };
         let (contents, place) = survey().map_err(|error| cannot_write(&self.path, error))?;

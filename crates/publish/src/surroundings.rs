@@ -8,14 +8,13 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use phantom_format::jobs::WORK_FOLDERS;
+use phantom_store::{Entry, Error, Kind, Outage, Place, at_once, if_there};
 use phantom_tables::{LOG_NAMES, table_marked_by};
 
-use super::contents::{exported_part, is_table_name};
-use super::logs::ways_up;
-use super::origin::{Origin, is_parquet};
-use super::{SUCCESS_FILE, cannot_write, turn};
-use phantom_store::{Entry, Kind, Place, at_once, if_there};
-use phantom_store::{Error, Outage};
+use crate::logs::ways_up;
+use crate::names::{self, is_table_name};
+use crate::origin::{Origin, is_parquet};
+use crate::{SUCCESS_FILE, cannot_write, traces};
 
 /// A folder with more entries than this below it, or with deeper ones, is refused unread.
 const MOST_ENTRIES: usize = 10_000;
@@ -78,7 +77,8 @@ fn search(place: &Place, entries: &[&Entry], depth: usize, budget: &mut usize) -
 fn without_ended_turns(place: &Place) -> io::Result<Vec<Entry>> {
     let mut entries = place.entries()?;
     let turns = Vec::from_iter(entries.iter().filter(|entry| is_turn(entry)).map(|entry| entry.name.clone()));
-    if !turns.is_empty() && place.for_each(&turns, |name| turn::has_ended(place, name))?.iter().all(|&it| it)
+    if !turns.is_empty()
+        && place.for_each(&turns, |name| traces::has_ended(place, name))?.iter().all(|&it| it)
     {
         entries = place.entries()?;
         entries.retain(|entry| !turns.contains(&entry.name));
@@ -87,7 +87,7 @@ fn without_ended_turns(place: &Place) -> io::Result<Vec<Entry>> {
 }
 
 fn is_turn(entry: &Entry) -> bool {
-    entry.kind == Kind::Folder && turn::is_turn(&entry.name)
+    entry.kind == Kind::Folder && names::is_turn(&entry.name)
 }
 
 fn is_named_like_a_table(entry: &Entry) -> bool {
@@ -105,7 +105,7 @@ fn is_partition(entry: &Entry) -> bool {
 pub fn refuse_reserved_names(path: &str) -> Result<(), Error> {
     let is_reserved = |&(parent, name): &(&str, &str)| {
         let is_of_a_log = LOG_NAMES.contains(&parent) && table_marked_by(name).is_some();
-        is_of_a_log || WORK_FOLDERS.contains(&name) || name == SUCCESS_FILE || turn::is_turn(name)
+        is_of_a_log || WORK_FOLDERS.contains(&name) || name == SUCCESS_FILE || names::is_turn(name)
     };
     let parents = [""].into_iter().chain(path.split('/'));
     let Some((_, name)) = parents.zip(path.split('/')).find(is_reserved) else { return Ok(()) };
@@ -138,13 +138,13 @@ pub(super) fn folders_above(place: &Place) -> Vec<Place> {
 }
 
 /// Fails if `place` is a table. Parquet files make it one only beside a marker, or if it `was_being_published`, since results
-/// are often saved beside their input. An export's parts always do. A folder that this process may not list is taken to be none.
+/// are often saved beside their input. Files named as parts, like `part-0.parquet`, always do. A folder that this process may not list is taken to be none.
 pub(super) fn refuse_table_at(place: &Place, was_being_published: bool) -> Result<(), Error> {
     let has_marker = as_far_as_known(place, place.has(SUCCESS_FILE))?;
     let is_rows = |name: &str| match (has_marker, was_being_published) {
         (true, _) => name.ends_with(".parquet") && !name.starts_with('.'),
         (false, true) => is_table_name(name),
-        (false, false) => exported_part(name).is_some(),
+        (false, false) => name.starts_with("part-") && name.ends_with(".parquet"),
     };
     if !has_marker && !was_being_published && !names_starting(place, "part-")?.iter().any(|it| is_rows(it)) {
         return Ok(());

@@ -11,13 +11,14 @@
 
 use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use parking_lot::{Mutex, MutexGuard, RwLock};
 
-use crate::memory::OutOfMemory;
-use crate::memory::stop::{self, StopSignal};
+use crate::memory::signal::{self, StopSignal};
+use crate::memory::{OutOfMemory, stop};
 use crate::sleepers::Sleepers;
 
 type Work = &'static (dyn Fn(&Turn) + Sync);
@@ -116,7 +117,7 @@ impl Pool {
         let fork = Arc::new(Fork {
             work: RwLock::new(Some(lent)),
             has_too_many: AtomicBool::new(false),
-            signal: stop::signal(),
+            signal: signal::signal(),
             failure: OnceLock::new(),
         });
         let loan = Loan(self, &fork);

@@ -19,19 +19,6 @@ pub fn prefetch_address<T>(item: *const T) {
     let _ = item;
 }
 
-/// As [`prefetch`], but only as far as the second cache, which can wait for more lines at once than the first.
-#[inline]
-pub fn prefetch_far<T>(items: &[T], index: usize) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch never faults, whatever the address.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T1, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T1>(items.as_ptr().wrapping_add(index).cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    prefetch(items, index);
-}
-
 /// As [`prefetch`], for an item that will be written. Otherwise the write waits again, for other cores to drop it.
 #[inline]
 pub fn prefetch_to_write<T>(items: &[T], index: usize) {

@@ -4,6 +4,9 @@ use std::time::Duration;
 
 use crate::Workers;
 
+/// Cores that want less than this share of the time have too few ticks to show how many are stolen.
+const LEAST_WANTED: f64 = 0.1;
+
 /// Counts of the system's clock ticks, from which two readings tell how busy a node's cores were between them.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CoreTimes {
@@ -11,8 +14,13 @@ pub struct CoreTimes {
     own: f64,
     /// For which the cores that it may run on have had other things to do than idle or run niced programs, on average.
     taken: f64,
+    /// For which those cores have wanted to run at all, and the part of that which a virtual machine's host has denied them.
+    wanted: f64,
+    stolen: f64,
     /// That have passed.
     elapsed: f64,
+    /// How many cores the host has, whether or not the process may run on them.
+    pub host_cores: usize,
 }
 
 impl CoreTimes {
@@ -21,6 +29,13 @@ impl CoreTimes {
     pub fn busy_since(self, earlier: Self) -> f64 {
         let busy = (self.own - earlier.own).max(self.taken - earlier.taken);
         (busy / (self.elapsed - earlier.elapsed).max(1.0)).clamp(0.0, 1.0)
+    }
+
+    /// The share of the time that the cores wanted which their host gave to others, unless they were nearly idle.
+    pub fn stolen_since(self, earlier: Self) -> Option<f64> {
+        let wanted = self.wanted - earlier.wanted;
+        (wanted > LEAST_WANTED * (self.elapsed - earlier.elapsed))
+            .then(|| ((self.stolen - earlier.stolen) / wanted).clamp(0.0, 1.0))
     }
 
     /// Reads the texts of `/proc/stat`, `/proc/self/stat` and `/proc/self/status`.
@@ -43,15 +58,20 @@ impl CoreTimes {
             let [core, user, nice, system, idle, disk_wait, hard, soft, stolen, ..] = fields[..] else {
                 return None;
             };
+            times.host_cores += 1;
             if allowed.iter().any(|range| range.contains(&core)) {
                 let taken = user + system + hard + soft + stolen;
                 times.taken += taken as f64;
+                times.wanted += (taken + nice) as f64;
+                times.stolen += stolen as f64;
                 times.elapsed += (taken + nice + idle + disk_wait) as f64;
                 cores += 1.0;
             }
         }
         let own = own? as f64 / usable_cores as f64;
-        (cores > 0.0).then(|| Self { own, taken: times.taken / cores, elapsed: times.elapsed / cores })
+        let [taken, wanted, stolen, elapsed] =
+            [times.taken, times.wanted, times.stolen, times.elapsed].map(|ticks| ticks / cores);
+        (cores > 0.0).then_some(Self { own, taken, wanted, stolen, elapsed, ..times })
     }
 }
 
@@ -117,5 +137,15 @@ mod tests {
         let start = times(0, 0, 0);
         assert_eq!(times(50, 0, 100).busy_since(start), 0.25);
         assert_eq!(times(50, 75, 100).busy_since(start), 1.0);
+    }
+
+    #[test]
+    fn stolen_time_is_a_share_of_what_the_cores_wanted_unless_they_were_idle() {
+        let after = |core: &str| {
+            let process = "7 (a) S 1 1 1 0 -1 0 0 0 0 0 0 0 0 0";
+            CoreTimes::parse(&format!("cpu  9\ncpu0 {core}"), process, "Cpus_allowed_list:\t0\n", 1).unwrap()
+        };
+        assert_eq!(after("20 5 5 60 0 0 0 10 0 0").stolen_since(CoreTimes::default()), Some(0.25));
+        assert_eq!(after("1 0 0 98 0 0 0 1 0 0").stolen_since(CoreTimes::default()), None);
     }
 }

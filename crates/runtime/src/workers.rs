@@ -10,7 +10,8 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::task::Poll;
 use std::time::Duration;
 
@@ -21,8 +22,8 @@ use tokio::time::Instant;
 
 use crate::drivers::{Drivers, ExtraThread};
 use crate::fork::{Pool, Turn};
-use crate::memory::stop::{self, StopSignal};
-use crate::memory::{self, OutOfMemory, Precedence};
+use crate::memory::signal::{self, StopSignal};
+use crate::memory::{self, OutOfMemory, Precedence, stop};
 use crate::mounts::Mounts;
 
 /// A node polls so many more drivers at once than it has compute threads, and makes so many more blocking calls. A
@@ -171,7 +172,7 @@ impl Workers {
     ///
     /// If the caller runs [within the budget](Self::drive_within_budget), so does the future, and both stop together.
     pub async fn drive<T: Send + 'static>(&self, driver: impl Future<Output = T> + Send + 'static) -> T {
-        self.on_driver_thread(stop::signal(), driver).await.unwrap_or_else(|error| stop::raise(error))
+        self.on_driver_thread(signal::signal(), driver).await.unwrap_or_else(|error| stop::raise(error))
     }
 
     /// As [`drive`](Self::drive), but if the process reaches its [memory limit](memory::set_limit), the future is

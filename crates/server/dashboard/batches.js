@@ -10,7 +10,7 @@ export const isOpen = (batch) => batch.queued + batch.running > 0;
 
 export const secondsOf = (batch, now) => Math.max((isOpen(batch) ? now : batch.last_ended_at) - batch.submitted_at - batch.idle, 0) / 1000;
 
-const bySnapshot = (batches) => [...Map.groupBy(batches, (batch) => `${batch.loaded_at} ${batch.graph}`).values()];
+const bySnapshot = (batches) => [...Map.groupBy(batches, (batch) => `${batch.loaded_at} ${batch.graph} ${batch.loaded_by}`).values()];
 
 /** The latest of those with the most jobs. */
 export const largest = (batches) => batches.toSorted((a, b) => a.jobs - b.jobs).at(-1);
@@ -28,7 +28,8 @@ export function nightsOf(batches) {
 }
 
 /** The snapshot that a batch ran on, if it is among `graphs`. */
-export const snapshotOf = (batch, graphs) => graphs.find(({ name, loaded_at }) => name === batch.graph && loaded_at === batch.loaded_at);
+export const snapshotOf = (batch, graphs) =>
+  graphs.find(({ name, user, loaded_at }) => name === batch.graph && user === batch.loaded_by && loaded_at === batch.loaded_at);
 
 /** The snapshot that a job ran on, or an equal one that has taken its place. */
 export function snapshotOfJob(job, batches, graphs) {

@@ -30,8 +30,9 @@ export const shortened = (text, most) => (text.length > most ? `${text.slice(0, 
 
 /** Each text as `shortened` gives it, unless two would then look alike. Those show the part around the first place where they differ. */
 export function distinguished(texts, most) {
+  const alike = Map.groupBy(texts, (text) => shortened(text, most));
   return texts.map((text) => {
-    const twins = texts.filter((other) => other !== text && shortened(other, most) === shortened(text, most));
+    const twins = alike.get(shortened(text, most)).filter((other) => other !== text);
     if (twins.length === 0) return shortened(text, most);
     const first = Math.min(...twins.map((twin) => [...Array(text.length).keys(), text.length].find((at) => twin[at] !== text[at])));
     const start = Math.max(first - Math.floor(most / 3), 0);

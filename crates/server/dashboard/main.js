@@ -1,6 +1,7 @@
 // Signs the viewer in, follows the address, polls the API and redraws. A page is a function from the session to its elements.
 
 import { moment } from "./format.js";
+import { accountPage } from "./pages/account.js";
 import { batchPage } from "./pages/batch.js";
 import { clusterPage } from "./pages/cluster.js";
 import { comparePage } from "./pages/compare.js";
@@ -19,13 +20,14 @@ const REFRESH = 1500;
 const PAGES = new Map([
   ["", [overviewPage, ""]],
   ["job", [jobPage, null]],
+  ["account", [accountPage, "account"]],
   ["nights", [nightsPage, "nights"]],
   ["batch", [batchPage, "nights"]],
   ["compare", [comparePage, "nights"]],
   ["snapshots", [snapshotsPage, "snapshots"]],
   ["cluster", [clusterPage, "cluster"]],
 ]);
-const TABS = [["", "Overview"], ["nights", "Nights"], ["snapshots", "Snapshots"], ["cluster", "Cluster"]];
+const TABS = [["", "Overview"], ["nights", "Nights"], ["account", "Accounts"], ["snapshots", "Snapshots"], ["cluster", "Cluster"]];
 
 const $ = (selector) => document.querySelector(selector);
 

@@ -65,7 +65,9 @@ function update(old, fresh) {
     else old.setAttribute(name, value);
   }
   handlers.set(old, handlers.get(fresh));
+  const chosen = fresh.selectedIndex;
   patch(old, [...fresh.childNodes]);
+  if (old.selectedIndex !== chosen) old.selectedIndex = chosen;
 }
 
 export const dot = (tone, ...text) => h(`span.dot.${tone}`, {}, text);
@@ -85,6 +87,13 @@ export const button = (label, click, attributes = {}) => h("button", { type: "bu
 export function choices(name, options, chosen, choose) {
   const option = ([value, label]) => button(label, () => choose(value), { "data-key": value, "aria-pressed": value === chosen });
   return h(".choices", { role: "group", "aria-label": name }, options.map(option));
+}
+
+/** A list to choose from, of `[value, label]` pairs. A value may be anything, and none need be `chosen`. */
+export function select(name, options, chosen, choose, title = null) {
+  const all = options.some(([value]) => value === chosen) ? options : [[chosen, `Choose a ${name.toLowerCase()}`], ...options];
+  const option = ([value, label]) => h("option", { selected: value === chosen ? "" : null }, label);
+  return h("select", { "aria-label": name, title, on: { change: ({ target }) => choose(all[target.selectedIndex][0]) } }, all.map(option));
 }
 
 /** A titled section. `beside` stands in its heading. */

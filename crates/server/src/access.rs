@@ -15,7 +15,7 @@ use phantom_api::{Error, JobStatus, Result};
 
 use crate::failure::Failure;
 use crate::listen::Connection;
-use crate::routes::Wait;
+use crate::wait::Wait;
 use crate::{Server, metrics};
 
 /// A fresh random token of 256 bits.

@@ -24,6 +24,7 @@ mod paths;
 mod routes;
 mod strict_json;
 mod trace;
+mod wait;
 
 use std::sync::Arc;
 use std::time::{SystemTime, UNIX_EPOCH};

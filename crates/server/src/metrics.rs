@@ -154,7 +154,10 @@ fn add_nodes(gauges: &mut Gauges, nodes: &[NodeStatus]) {
 fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]) {
     let good_nights = good_nights(batches);
     let mut add = |name, help, value: &dyn Fn(&Graph) -> Option<u64>| {
-        let labelled = |graph: &Graph| Some((vec![("graph", escape(&graph.name))], value(graph)?));
+        let labelled = |graph: &Graph| {
+            let loader = graph.user.as_deref().map(|user| ("loaded_by", escape(user)));
+            Some(([("graph", escape(&graph.name))].into_iter().chain(loader).collect(), value(graph)?))
+        };
         gauges.many(name, help, graphs.iter().filter_map(labelled));
     };
     add("snapshot_bytes", "The size of one copy of a snapshot", &|graph| Some(graph.bytes));
@@ -164,7 +167,9 @@ fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]
     add(
         "good_night_age_seconds",
         "How long ago a night on a snapshot last ended with all its jobs done",
-        &|graph| good_nights.get(&(graph.name.as_str(), graph.loaded_at)).copied().map(age),
+        &|graph| {
+            good_nights.get(&(graph.name.as_str(), graph.user.as_deref(), graph.loaded_at)).copied().map(age)
+        },
     );
     let last = good_nights.into_values().max().map(|ended_at| (Vec::new(), age(ended_at)));
     gauges.many("last_good_night_age_seconds", "The least such age, of any snapshot", last);
@@ -173,14 +178,14 @@ fn add_snapshots(gauges: &mut Gauges, graphs: &[Graph], batches: &[BatchSummary]
 /// By snapshot, when a night last ended with a result for every job. A night is a batch with more than half as many jobs
 /// as the snapshot's largest, so that a question in the daytime neither stands in for one nor spoils one. In case the night never
 /// came, it also needs over a quarter as many as the earlier snapshots of its [`series`] usually had in their first batch.
-fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<u64>), u64> {
+fn good_nights(batches: &[BatchSummary]) -> BTreeMap<(&str, Option<&str>, Option<u64>), u64> {
     let mut by_snapshot = BTreeMap::<_, Vec<_>>::new();
     let mut first_sizes = BTreeMap::<_, Vec<u32>>::new();
     let mut usual_sizes = BTreeMap::new();
     let size = |batch: &BatchSummary| batch.jobs + batch.removed;
     for batch in batches {
-        let snapshot = (batch.graph.as_str(), batch.loaded_at);
-        let of_series = first_sizes.entry(series(&batch.graph)).or_default();
+        let snapshot = (batch.graph.as_str(), batch.loaded_by.as_deref(), batch.loaded_at);
+        let of_series = first_sizes.entry((series(&batch.graph), &batch.loaded_by)).or_default();
         let usual = *usual_sizes.entry(snapshot).or_insert_with(|| {
             let median = of_series.get(of_series.len().saturating_sub(1) / 2).copied().unwrap_or(0);
             of_series.insert(of_series.partition_point(|&it| it < size(batch)), size(batch));
@@ -253,7 +258,7 @@ mod tests {
             last_ended_at: Some(0),
             ..Default::default()
         });
-        let good = Vec::from_iter(good_nights(&batches).into_keys().map(|(name, _)| name));
+        let good = Vec::from_iter(good_nights(&batches).into_keys().map(|(name, ..)| name));
         assert_eq!(good, ["night-1", "night-2", "night-4", "small-1"]);
     }
 }

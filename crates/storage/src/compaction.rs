@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 
-use crate::extent::is_exhaustion;
+use crate::error::is_exhaustion;
 use crate::index::Summary;
 use crate::pack::{Draft, PackId, room_for_table};
 use crate::pack_store::PackStore;

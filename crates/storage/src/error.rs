@@ -2,10 +2,10 @@
 
 use std::io;
 
+use phantom_runtime::memory::OutOfMemory;
 use phantom_transport::Address;
 use serde::{Deserialize, Serialize};
 
-use crate::extent::{is_exhaustion, is_over_limit};
 use crate::{BlobId, Object};
 
 /// The result of a storage call.
@@ -83,6 +83,17 @@ impl From<&io::Error> for Error {
             _ => Self::Disk(error.to_string()),
         }
     }
+}
+
+/// Whether the process lacks memory or descriptors, which says nothing about the data.
+pub(crate) fn is_exhaustion(error: &io::Error) -> bool {
+    error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
+}
+
+/// Whether it is the node's own memory limit that leaves no room.
+pub(crate) fn is_over_limit(error: &io::Error) -> bool {
+    error.get_ref().is_some_and(|cause| cause.is::<OutOfMemory>())
 }
 
 #[cfg(test)]

@@ -4,7 +4,6 @@ use std::io;
 
 use bytes::Bytes;
 use phantom_runtime::RunningChecksum;
-use phantom_runtime::memory::OutOfMemory;
 use serde::{Deserialize, Serialize};
 
 use crate::disk::File;
@@ -115,15 +114,4 @@ pub(crate) fn is_damage(error: &io::Error) -> bool {
 /// Whether a file is not there, or the device cannot read it. Either may pass.
 pub(crate) fn is_out_of_reach(error: &io::Error) -> bool {
     error.kind() == io::ErrorKind::NotFound || error.raw_os_error() == Some(EIO)
-}
-
-/// Whether the process lacks memory or descriptors, which says nothing about the data.
-pub(crate) fn is_exhaustion(error: &io::Error) -> bool {
-    error.kind() == io::ErrorKind::OutOfMemory
-        || matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE))
-}
-
-/// Whether it is the node's own memory limit that leaves no room.
-pub(crate) fn is_over_limit(error: &io::Error) -> bool {
-    error.get_ref().is_some_and(|cause| cause.is::<OutOfMemory>())
 }

@@ -15,6 +15,7 @@
 //! `service` answers, and `spares` keeps two nodes from each dropping a copy on the strength of the other's.
 //! `sending` bounds the memory of the answers, and a large blob is read and copied in `slices`.
 
+mod arrivals;
 mod compaction;
 pub mod disk;
 mod error;
@@ -25,6 +26,7 @@ mod pack;
 mod pack_store;
 mod race;
 mod replicas;
+mod retry;
 mod scratch;
 mod scrub;
 mod sending;

@@ -6,14 +6,16 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use phantom_runtime::memory;
 use tokio::sync::Notify;
 use tracing::warn;
 
-use crate::extent::{is_damage, is_exhaustion, is_out_of_reach, is_over_limit};
+use crate::error::{is_exhaustion, is_over_limit};
+use crate::extent::{is_damage, is_out_of_reach};
 use crate::index::Index;
 use crate::pack::{Draft, Leftovers, PackId};
 use crate::scratch::{self, PROBE_FILE};

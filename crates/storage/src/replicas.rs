@@ -3,8 +3,7 @@
 //! The coordinator decides where replicas belong. This module only carries that out: it fetches a blob from any node
 //! that has it, copies shards to this node, and deletes spare replicas once the others have been verified.
 
-use std::collections::BTreeMap;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,9 +16,10 @@ use phantom_runtime::RunningChecksum;
 use phantom_transport::{Address, Client};
 use tokio::time::Instant;
 
+use crate::arrivals::Arrivals;
 use crate::race::{FETCHED_AT_ONCE, Pace, Race};
 use crate::service::{self, Get, List, Operation, Verify};
-use crate::slices::{Arrivals, COPIED_AT_ONCE};
+use crate::slices::COPIED_AT_ONCE;
 use crate::{BlobId, Error, Failure, Object, Slice, Store, Upload};
 
 /// How many shards are copied or verified at once. Most are small, so one at a time would be bound by round trips.

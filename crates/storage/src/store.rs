@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64, Ordering::SeqCst};
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,12 +15,13 @@ use phantom_runtime::Workers;
 use phantom_runtime::memory::room_for_task;
 use tokio::sync::watch;
 
+use crate::arrivals::Arrivals;
 use crate::index::Summary;
 use crate::pack::PackId;
 use crate::pack_store::{PackStore, check_for_lookalikes};
 use crate::scrub::Part;
 use crate::sending::{Room, SendLimit};
-use crate::slices::{Arrivals, COPIED_AT_ONCE};
+use crate::slices::COPIED_AT_ONCE;
 use crate::spares::Spares;
 use crate::tail::{Note, Scrubbed, Tail, TailRoom};
 use crate::values::Values;

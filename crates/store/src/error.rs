@@ -108,7 +108,8 @@ impl From<&io::Error> for Cause {
 #[error("{0}")]
 struct Refusal(String);
 
-pub(crate) fn refusal(reason: impl Display) -> io::Error {
+/// The error of a call that would be refused again, for this `reason`.
+pub fn refusal(reason: impl Display) -> io::Error {
     io::Error::other(Refusal(reason.to_string()))
 }
 

@@ -1,4 +1,4 @@
-//! Reads ranges of a file, whether it is on a disk or in S3.
+//! Reads ranges of a file, whether it is on a disk or in an object store.
 //!
 //! Every read is of the version that the plan found, or fails. Otherwise a file that is rewritten during a load would
 //! give a snapshot that is part old and part new.
@@ -13,26 +13,22 @@ use phantom_runtime::memory::is_overdue;
 use phantom_runtime::mounts::note_answer;
 use serde::{Deserialize, Serialize};
 
+use crate::opening::open_confined;
+pub use crate::opening::{CHANGED, OUTSIDE};
 use crate::stamp::{self, Stamp};
-use crate::{Digest, Error, Ranges, disk};
-
-/// Why a file is not read further.
-pub const CHANGED: &str = "it changed during the load; load it again once it has been written";
+use crate::{Digest, Error, Ranges};
 
 /// Why a read is given up. Nobody is left to be told.
 pub const STOPPED: &str = "the work that was reading it has been stopped";
 
-/// Why a user's load does not read a file at all.
-pub const OUTSIDE: &str = "a link there leads out of the roots that users may load from";
-
 /// A file as the plan found it.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct File {
-    /// A path, or `s3://bucket/key`.
+    /// A path, or an object's URL.
     pub path: String,
     /// In bytes.
     pub len: u64,
-    /// Its time of modification, or its entity tag on S3. If this is empty, any version may be read.
+    /// Its time of modification, or its entity tag in an object store. If this is empty, any version may be read.
     pub version: String,
     /// For an input file on a disk.
     pub stamp: Option<Stamp>,
@@ -86,7 +82,7 @@ impl File {
     pub fn stamp_here(&self) -> Result<Option<Stamp>, Error> {
         let Some(planned) = self.stamp else { return Ok(None) };
         // Opening a file makes a network file system ask its server, where a look at the path may not.
-        let metadata = disk::open_confined(self).and_then(|file| file.metadata());
+        let metadata = open_confined(&self.path, self.root.as_deref()).and_then(|file| file.metadata());
         let metadata = metadata.map_err(|error| Error::at(self, error))?;
         let here = Stamp::of(&self.path, &metadata).with_ends(&self.path, metadata.len());
         if planned.is_comparable(&here) {

@@ -1,4 +1,4 @@
-//! Users' files, on a disk or in S3. Every call blocks, and nothing here knows what the bytes mean.
+//! Users' files, on a disk or in an object store. Every call blocks, and nothing here knows what the bytes mean.
 //!
 //! [`of`] gives the [`Store`] that a path lies in, and no caller need know which that is. A [`file::File`] is one version of
 //! a file, to which every read is held, and a [`Place`] is a folder that is written to. An [`Error`] says whether the files
@@ -8,10 +8,11 @@ mod digest;
 mod disk;
 mod error;
 pub mod file;
+pub mod objects;
+mod opening;
 pub mod outage;
 mod parallel;
 mod place;
-pub mod s3;
 pub mod stamp;
 
 use std::ops::Range;
@@ -25,22 +26,23 @@ use serde::{Deserialize, Serialize};
 use self::file::File;
 pub use digest::Digest;
 pub use disk::Walk;
-pub use error::{Cause, Error, if_there};
+pub use error::{Cause, Error, if_there, refusal};
+pub use objects::Cloud;
 pub use outage::Outage;
 pub use parallel::{at_once, start_no_threads};
 pub use place::{Entry, Kind, Place};
 
 /// The store that `path` lies in.
 pub fn of(path: &str) -> &'static dyn Store {
-    if is_on_a_disk(path) { &disk::Disk } else { &s3::S3 }
+    if is_on_a_disk(path) { &disk::Disk } else { &objects::Objects }
 }
 
 /// Whether `path` is on a disk, where links can lead it anywhere.
 pub fn is_on_a_disk(path: &str) -> bool {
-    !path.starts_with(s3::SCHEME) && path != s3::ABOVE_BUCKETS
+    Cloud::of(path).is_none() && !(path.ends_with(":/") && Cloud::just_below(path).is_some())
 }
 
-/// Some storage that users' paths name. In S3 a folder is a prefix, which is never made, held, synced or removed.
+/// Some storage that users' paths name. In an object store a folder is a prefix, which is never made, held, synced or removed.
 pub trait Store: Sync {
     /// `path` as it must be spelled to mean the same in another process.
     fn absolute(&self, path: &str) -> io::Result<String>;
@@ -54,7 +56,8 @@ pub trait Store: Sync {
     /// Opens an input file. This or a later read fails if it is not the version that `file` describes.
     fn open(&self, file: &File) -> io::Result<Box<dyn Ranges>>;
 
-    /// The file at `path`, or all files below it, hidden ones included. On a disk those are only named, and never opened.
+    /// The file at `path`, or all files below it, hidden ones included. On a disk those are only named, and never opened. So is
+    /// whatever is removed during the listing.
     fn files_below(&self, path: &str, walk: &mut Walk) -> Result<Vec<File>, Error>;
 
     /// The names directly in a folder of the input. Each has its file if the store tells that with no further call.
@@ -169,7 +172,7 @@ pub enum Reach {
 }
 
 impl Reach {
-    /// Makes one call on a `store`, which is a mount point or `s3://BUCKET`. It blocks for as long as a mount hangs.
+    /// Makes one call on a `store`, which is a mount point or a bucket's URL. It blocks for as long as a mount hangs.
     pub fn of(store: &str) -> Self {
         of(store).reach(store)
     }

@@ -1,6 +1,5 @@
-//! Tells a fault of S3 that may pass from a mistake, and says for how long it is waited out.
+//! Tells a fault of an object store that may pass from a mistake, and says for how long it is waited out.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 use std::{io, thread};
 
@@ -17,10 +16,7 @@ const PATIENCE_WITH_A_STRANGER: Duration = Duration::from_secs(10);
 /// A reader waits less long than a writer: a load holds its memory meanwhile, and loses nothing that cannot be read again.
 const PATIENCE_OF_A_READER: Duration = Duration::from_secs(120);
 
-/// Whether the endpoint has served a listing or an upload of this process, and so is not a wrong one.
-static IS_ENDPOINT_KNOWN: AtomicBool = AtomicBool::new(false);
-
-/// A request to S3 failed, and not by a known mistake. The request may have been served, or may yet be.
+/// A request to an object store failed, and not by a known mistake. The request may have been served, or may yet be.
 ///
 /// A process that has run out of file descriptors is treated alike.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -38,23 +34,14 @@ impl Outage {
     /// The pause between two tries.
     pub const PAUSE: Duration = Duration::from_secs(1);
 
-    /// One in which the request `was_answered` in part or with an error, or was not.
-    pub(crate) fn new(reason: String, was_answered: bool) -> Self {
-        Self {
-            reason,
-            has_answered: was_answered || IS_ENDPOINT_KNOWN.load(Relaxed),
-            lacks_descriptors: false,
-        }
+    /// One of an endpoint that `has_answered` this request or an earlier one, if only in part, or has not.
+    pub(crate) fn new(reason: String, has_answered: bool) -> Self {
+        Self { reason, has_answered, lacks_descriptors: false }
     }
 
     /// The error of an outage at `place` that was seen from outside the call, and is waited out.
     pub fn error_at(place: &str, reason: impl ToString) -> Error {
         Error::at(place, io::Error::other(Self::new(reason.to_string(), true)))
-    }
-
-    /// Has this process wait outages out from now on, because the endpoint is no wrong one.
-    pub(crate) fn note_endpoint_known() {
-        IS_ENDPOINT_KNOWN.store(true, Relaxed);
     }
 
     /// The outage that caused `error`, if one did.

@@ -1,4 +1,4 @@
-//! A folder on a disk or a prefix in S3 that is written to, and the calls on the names in it.
+//! A folder on a disk or a prefix in an object store that is written to, and the calls on the names in it.
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustix::io::Errno;
 
-use crate::{Mode, NewFile, Store, at_once, s3};
+use crate::{Cloud, Mode, NewFile, Store, at_once};
 
 /// A folder, which need not exist.
 #[derive(Clone)]
@@ -46,13 +46,19 @@ impl Place {
     /// The folder at `path`, wherever its links lead.
     pub fn at(path: &str) -> Self {
         let path = path.trim_end_matches('/');
-        let path = if path == "s3:" { s3::ABOVE_BUCKETS } else { path };
-        Self { path: path.to_owned(), handle: None }
+        // The folder that holds every bucket keeps one slash.
+        let slash = if Cloud::just_below(path).is_some() { "/" } else { "" };
+        Self { path: format!("{path}{slash}"), handle: None }
     }
 
     /// The store that it lies in.
     pub fn store(&self) -> &'static dyn Store {
         crate::of(&self.path)
+    }
+
+    /// The kind of object store that it lies in, unless it is on a disk.
+    pub fn cloud(&self) -> Option<Cloud> {
+        Cloud::of(&self.show("")).map(|(cloud, _)| cloud)
     }
 
     /// The path of `name`, for messages.

@@ -14,7 +14,7 @@ use std::time::SystemTime;
 use serde::{Deserialize, Serialize};
 
 use crate::Digest;
-use crate::disk::open_regular;
+use crate::opening::open_regular;
 
 /// The same in all processes and containers of one running kernel, where it can be learned.
 static BOOT: LazyLock<Option<u64>> = LazyLock::new(|| {

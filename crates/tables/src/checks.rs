@@ -1,10 +1,8 @@
 //! Mistakes that only all of a table's rows together can show. Each table is checked by itself, so no other can hide its mistake.
 
-use std::ops::Range;
-
 use serde::{Deserialize, Serialize};
 
-use crate::{Error, Plan};
+use crate::Error;
 
 /// What must hold once all ids have been read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -22,11 +20,14 @@ pub struct Check {
     pub table: usize,
     /// Its first path, if it is of a spec.
     pub(crate) place: Option<String>,
-    /// The numbers of its [origins](Plan::origins), if it has edges and is of a spec.
-    pub origins: Option<Range<usize>>,
 }
 
 impl Check {
+    /// Whether its table may be one of several.
+    pub fn is_of_spec(&self) -> bool {
+        self.place.is_some()
+    }
+
     /// The refusal of an edge table whose filter keeps no row.
     pub fn keeps_no_edge(&self) -> Error {
         Error::Options(match &self.place {
@@ -45,20 +46,5 @@ impl Check {
             "no id in {table} is an end of any edge; name the column that has the same ids, spelled the same way, \
              with {settings}, or pass --allow-unmatched"
         ))
-    }
-}
-
-impl Plan {
-    /// Tells the checks of a spec's edge tables which origins are theirs. A load counts the rows of each origin.
-    pub(crate) fn find_checked_origins(&mut self) {
-        if self.checks.keeps_an_edge.iter().all(|check| check.place.is_none()) {
-            return;
-        }
-        let tables =
-            Vec::from_iter(self.origins().iter().map(|it| self.edges[it.splits.start].table_number()));
-        let first_of = |table| tables.partition_point(|&other| other < table);
-        for check in &mut self.checks.keeps_an_edge {
-            check.origins = Some(first_of(check.table)..first_of(check.table + 1));
-        }
     }
 }

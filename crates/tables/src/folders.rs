@@ -11,7 +11,7 @@ use phantom_format::columns::{Column, Field, Kind, Value, time};
 use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
-use crate::csv::{nulls, value};
+use crate::text::{nulls, value};
 use crate::{Error, Input, fixed_part};
 
 /// How Hive, Spark and DuckDB name the folder of the rows that have no value.

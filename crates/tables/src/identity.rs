@@ -1,10 +1,13 @@
 //! Hashes by which a later load knows that it would read the same rows again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
+use phantom_format::columns::decimal;
 use serde::{Deserialize, Serialize};
 
-use crate::{Plan, READERS_VERSION, Split};
+use crate::entry::Entry;
+use crate::split::{Format, Split};
+use crate::{Plan, READERS_VERSION};
 
 /// A hash of all that decides which rows some input gives.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -50,5 +53,37 @@ impl Plan {
             )))
         };
         self.vertices.iter().map(identity).collect()
+    }
+}
+
+impl Plan {
+    /// Which files are read, and for what. It leaves out warnings, estimates and cuts, and is the same on any machine. Its
+    /// hash is stored, so its JSON must not change from one release to the next.
+    pub fn identity(&self) -> impl Serialize {
+        [&self.edges, &self.vertices].map(|splits| {
+            let mut files = Vec::from_iter(splits);
+            files.dedup_by_key(|split| (&split.file, split.table_number()));
+            let of_spec = crate::identity::of_spec(splits);
+            // A log or a spec can change a file's rows and leave the file as it is.
+            let version = |split: &Split| match (
+                split.entry().map(Entry::without_stamps),
+                of_spec.get(&split.table_number()),
+            ) {
+                (None, None) => split.file.version.clone(),
+                more => format!("{} {:?}", split.file.version, Identity::of(&more)),
+            };
+            let files = Vec::from_iter(files.into_iter().map(|it| (&it.file.path, it.file.len, version(it))));
+            let headers = BTreeSet::from_iter(splits.iter().filter_map(|split| match &split.format {
+                Format::Csv(dialect) => Some(&dialect.names),
+                Format::Parquet | Format::Logged(_) => None,
+            }));
+            let table = splits.first().map(|Split { table, .. }| {
+                let columns = table.fields.iter().map(|field| (&field.name, field.kind.to_string()));
+                let chosen =
+                    BTreeSet::from_iter(table.chosen.iter().map(|name| decimal::owner(name).unwrap_or(name)));
+                table.edge_rows.identify((Vec::from_iter(columns), &table.filter, chosen))
+            });
+            (files, headers, table)
+        })
     }
 }

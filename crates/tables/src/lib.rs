@@ -1,88 +1,73 @@
-//! Edge and vertex tables in Parquet and CSV, on disk or in S3.
+//! Edge and vertex tables in Parquet and CSV, on a disk or in an object store.
 //!
-//! Reading has two steps, and every call blocks.
+//! Every call blocks. [`Input::plan`] runs once, and any process then streams any of its [`Split`]s as [`Chunk`]s, with the same
+//! rows every time. Imports run down this list:
 //!
-//! 1. [`Input::plan`] runs once. `listing` finds the files, and `logged` those that a Delta or Iceberg log lists. `lake` refuses any other folder that needs a log, as
-//!    `unfinished` and `late_jobs` do those that are not written whole.
-//!    Each file's footer or samples make a `survey`. On the `findings` of all tables, `ids` and `schema` settle the columns,
-//!    and `ambiguities` refuses those that could be read in two ways. `plan` then cuts the files into [`Split`]s.
-//! 2. Any process then streams any split as [`Chunk`]s, with the same rows every time. `parquet` and `csv` decode,
-//!    `phantom_store` fetches the bytes, and `memory` refuses what cannot fit. A file's `stamp` holds it to the version
-//!    that was planned, and [`Notes`] keep it for each process. Machines that may have
-//!    their own copies of a file compare them as an [`Original`]'s [`Digest`]s.
+//! - `judging` surveys the files, settles their columns, refuses what could be read in two ways, and cuts them into splits.
+//! - `listing` finds a table's files, and refuses a folder that is not written whole, or needs a log that cannot be read.
+//! - `reading` streams a split, and holds its file to the version that was planned. It knows nothing of the two above.
+//! - `parquet` and `csv` survey and decode one file, and `memory` refuses what cannot fit.
+//! - The rest is what those share: a `split`, a `survey`, what `text` means, and how a plan is sent and compared.
 
-mod ambiguities;
 mod checks;
+mod compound;
 mod csv;
-mod edge_columns;
+mod edge_rows;
+mod entry;
 mod extents;
-mod findings;
-mod finds;
 mod folders;
-mod globs;
-mod hidden;
 mod identity;
-mod ids;
-mod lacks;
-mod lake;
-mod late_jobs;
+mod judging;
 mod listing;
-mod logged;
 mod memory;
-mod notes;
-mod original;
 mod origins;
 mod packed;
 mod parquet;
-mod partitions;
+mod paths;
 mod places;
 mod plan;
-mod proof;
-mod schema;
-mod side_files;
+mod reading;
 mod spec;
 mod split;
 mod survey;
-mod surveys;
-mod text_options;
-mod unfinished;
+mod text;
 
 use std::collections::BTreeMap;
 
 use phantom_format::columns::{Column, Field, Kind, Strings};
+pub use phantom_lake::split_version;
+pub use phantom_store::{Digest, Error};
 use serde::{Deserialize, Serialize};
 
+pub use self::checks::{Check, Checks};
+pub use self::extents::Extents;
+pub use self::identity::Identity;
+pub use self::listing::lake::{LOG_NAMES, logged_table_among, table_marked_by};
+pub use self::origins::{MOST_ORIGINS, Origin, Run};
 pub use self::parquet::{
     ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, is_damaged, result_label,
 };
-pub use checks::{Check, Checks};
-pub use csv::notation::{DateOrder, Notation};
-pub use extents::Extents;
-pub use globs::fixed_part;
-pub use identity::Identity;
-pub use lake::{LOG_NAMES, logged_table_among, table_marked_by};
-pub use notes::Notes;
-pub use original::Original;
-pub use origins::{MOST_ORIGINS, Origin};
-pub use phantom_lake::{path_of, split_version};
-pub use phantom_store::{Digest, Error};
-pub use places::{ColumnPlaces, Places};
-pub use proof::{Contents, Proof};
-pub use spec::{Join, SpecTable};
-pub use split::Split;
-pub use text_options::TextOptions;
+pub use self::paths::fixed_part;
+pub use self::places::{ColumnPlaces, Places};
+pub use self::reading::notes::Notes;
+pub use self::reading::original::Original;
+pub use self::reading::proof::{Contents, Proof};
+pub use self::spec::{Join, SpecTable};
+pub use self::split::Split;
+pub use self::text::notation::{DateOrder, Notation};
+pub use self::text::options::TextOptions;
 
 /// The files of a graph, and how to read them.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Input {
-    /// The files and folders that together make the edge table. Each is a path, or `s3://bucket/key`.
+    /// The files and folders that together make the edge table. Each is a path, or a URL such as `s3://bucket/key`.
     pub edges: Vec<String>,
     /// Those that make the vertex table. There may be none.
     pub vertices: Vec<String>,
     /// Several kinds of table, in place of those two and of the next four.
     pub spec: Vec<SpecTable>,
-    /// The edges' source column, if it is not `src`.
+    /// The edges' source column, if it is not `src`. This and the next two may list several, with commas between them.
     pub src: Option<String>,
     /// The edges' destination column, if it is not `dst`.
     pub dst: Option<String>,

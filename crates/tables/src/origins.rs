@@ -2,7 +2,8 @@
 //! the rows of the origins that have not changed from there.
 //!
 //! Each doubling of the origins costs a bit a row. So many files share one, in runs whose bounds depend only on their paths, and
-//! mostly stay where they are as other files come and go.
+//! mostly stay where they are as other files come and go. A load like an earlier one keeps those of its runs that have not changed,
+//! and divides only the rest.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -10,14 +11,25 @@ use std::path::Path;
 
 use phantom_filter::Filter;
 use phantom_format::columns::{Column, Field};
+use serde::{Deserialize, Serialize};
 
 use crate::split::{Format, Table};
 use crate::{Extents, Identity, Plan, Split};
 
-/// The most origins that a table has.
+/// The most origins that a table is divided into at once.
 pub const MOST_ORIGINS: usize = 128;
+/// The most that are kept of an earlier load, which is enough for one for each day of a year.
+const MOST_KEPT: usize = 3 * MOST_ORIGINS;
 /// Too many files are divided by their folders alone, if they are in at least so many.
 const FEWEST_FOLDERS: usize = 16;
+
+/// Enough of an origin to find its files among those of a later load.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Run {
+    /// That of its first path.
+    first: Identity,
+    files: usize,
+}
 
 /// Some consecutive files of the edge table.
 #[derive(Clone, Debug)]
@@ -28,6 +40,10 @@ pub struct Origin {
     pub bytes: u64,
     /// That of their rows before `--edge-where`. There is none if nothing would show that one of them has changed.
     pub identity: Option<Identity>,
+    /// Where its files are.
+    pub run: Run,
+    /// The number of their table.
+    pub table: usize,
     /// Those of the columns that only their folders give.
     folders: Extents,
     /// Its first split in the plan, however a caller numbers `splits`.
@@ -37,11 +53,16 @@ pub struct Origin {
 impl Plan {
     /// The origins of the edge tables, in order. Each is of one table, so there are none if a spec has too many of those.
     pub fn origins(&self) -> Vec<Origin> {
+        self.origins_like(&[])
+    }
+
+    /// The same, with those of some `earlier` origins that still have their identities.
+    pub fn origins_like(&self, earlier: &[(Run, Identity)]) -> Vec<Origin> {
         let tables = Vec::from_iter(self.edges.chunk_by(|a, b| a.table_number() == b.table_number()));
         let mut origins = Vec::<Origin>::new();
         for splits in tables.iter().filter(|_| tables.len() <= MOST_ORIGINS) {
             let first = origins.last().map_or(0, |origin| origin.splits.end);
-            origins.extend(origins_of_table(splits, first, MOST_ORIGINS / tables.len()));
+            origins.extend(origins_of_table(splits, first, tables.len(), earlier));
         }
         origins
     }
@@ -76,31 +97,71 @@ impl Plan {
     }
 }
 
-/// Divides the `splits` of one table, of which the `first` has this number, into at `most` so many origins.
-fn origins_of_table(splits: &[Split], first: usize, most: usize) -> Vec<Origin> {
+/// Divides the `splits` of one table, of which the `first` has this number, into its share of the origins of so many `tables`.
+fn origins_of_table(
+    splits: &[Split],
+    first: usize,
+    tables: usize,
+    earlier: &[(Run, Identity)],
+) -> Vec<Origin> {
     let table = &splits[0].table;
     let reading = table.identity_without_filter();
     let files = Vec::from_iter(splits.chunk_by(|a, b| a.file == b.file && a.range.start < b.range.start));
-    let mut end = first;
-    let origin = |bounds: &[usize]| {
-        let files = &files[bounds[0]..bounds[1]];
-        let start = end;
-        end += files.iter().map(|splits| splits.len()).sum::<usize>();
+    let paths = Vec::from_iter(files.iter().map(|splits| splits[0].path()));
+    let mut starts = vec![first];
+    files.iter().for_each(|splits| starts.push(starts[starts.len() - 1] + splits.len()));
+    let origin = |run: Range<usize>| {
+        let files = &files[run.clone()];
         let files = Vec::from_iter(files.iter().map(|splits| &splits[0]));
         let describe = |split @ Split { file, format, range: _, table: _ }: &Split| {
             Some(Identity::of(&(&file.path, split.proofs()?, without_own_names(format))))
         };
         let described: Option<Vec<_>> = files.iter().copied().map(describe).collect();
         Origin {
-            splits: start..end,
-            first_split: start,
+            splits: starts[run.start]..starts[run.end],
+            first_split: starts[run.start],
+            run: Run { first: Identity::of(&paths[run.start]), files: files.len() },
+            table: splits[0].table_number(),
             bytes: files.iter().map(|split| split.file.len).sum(),
             identity: described.map(|files| Identity::of(&(reading, files))),
             folders: table.extents_of_folders(&files),
         }
     };
-    let paths = Vec::from_iter(files.iter().map(|splits| splits[0].path()));
-    bounds(&paths, most).windows(2).map(origin).collect()
+    let mut kept = Vec::new();
+    if !earlier.is_empty() && paths.len() > MOST_ORIGINS / tables {
+        let earlier =
+            BTreeMap::from_iter(earlier.iter().map(|&(run, identity)| (run.first, (run.files, identity))));
+        let mut file = 0;
+        while file < paths.len() {
+            let found =
+                earlier.get(&Identity::of(&paths[file])).filter(|(files, _)| file + files <= paths.len());
+            let same = found.map(|&(files, identity)| (origin(file..file + files), identity));
+            let same = same.filter(|(origin, identity)| origin.identity == Some(*identity));
+            let end = file + same.as_ref().map_or(1, |(origin, _)| origin.run.files);
+            kept.extend(same.map(|(origin, _)| (file..end, origin.bytes)));
+            file = end;
+        }
+        kept.sort_by_key(|&(_, bytes)| std::cmp::Reverse(bytes));
+        kept.truncate(MOST_KEPT / tables);
+        kept.sort_by_key(|(run, _)| run.start);
+    }
+    let bounds = bounds_around(&paths, kept.into_iter().map(|(run, _)| run), MOST_ORIGINS / tables);
+    bounds.windows(2).map(|ends| origin(ends[0]..ends[1])).collect()
+}
+
+/// As [`bounds`], where some runs are `kept`. The files between two of those get their share of the `most` origins, or one for each folder.
+fn bounds_around(paths: &[&str], kept: impl Iterator<Item = Range<usize>>, most: usize) -> Vec<usize> {
+    let mut all = Vec::new();
+    let mut start = 0;
+    for run in kept.chain(std::iter::once(paths.len()..paths.len())) {
+        let gap = &paths[start..run.start];
+        let folders = gap.chunk_by(|a, b| Path::new(a).parent() == Path::new(b).parent()).count();
+        let share = (most * gap.len()).div_ceil(paths.len()).max(folders.min(most));
+        all.extend(bounds(gap, share).into_iter().map(|bound| start + bound));
+        start = run.end;
+    }
+    all.dedup();
+    all
 }
 
 /// The first of these files in each origin, and then their number.
@@ -134,6 +195,7 @@ impl Table {
         let Self {
             fields,
             ids,
+            leading,
             edge_rows,
             nulls,
             notation,
@@ -149,7 +211,10 @@ impl Table {
         } = self;
         let kept = self.how_read(fields[..ids + edge_rows.columns].iter());
         let escapes = (is_escape_given, has_seen_escapes);
-        Identity::of(&(kept, edge_rows, nulls, notation, escapes, doubts_points, partitions, shape))
+        let plain =
+            Identity::of(&(kept, edge_rows, nulls, notation, escapes, doubts_points, partitions, shape));
+        let leading = Vec::from_iter(leading.iter().map(|fields| self.how_read(fields.iter())));
+        if leading.is_empty() { plain } else { Identity::of(&(plain, leading)) }
     }
 
     fn how_read<'a>(&self, fields: impl Iterator<Item = &'a Field>) -> Vec<(&'a Field, bool)> {

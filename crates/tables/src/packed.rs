@@ -125,39 +125,22 @@ impl Serialize for Plan {
 
 impl<'de> Deserialize<'de> for Plan {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let PackedPlan {
-            ids,
-            fields,
-            edge_fields,
-            edges,
-            vertices,
-            edge_rows,
-            vertex_rows,
-            property_bytes,
-            checks,
-            warnings,
-            versions,
-            join,
-            contents,
-            places,
-        } = PackedPlan::deserialize(deserializer)?;
-        let edges = edges.unpack()?;
-        let vertices = vertices.unpack()?;
+        let packed = PackedPlan::deserialize(deserializer)?;
         Ok(Self {
-            ids,
-            fields,
-            edge_fields,
-            edges,
-            vertices,
-            edge_rows,
-            vertex_rows,
-            property_bytes,
-            checks,
-            warnings,
-            versions,
-            join,
-            contents,
-            places,
+            ids: packed.ids,
+            fields: packed.fields,
+            edge_fields: packed.edge_fields,
+            edges: packed.edges.unpack()?,
+            vertices: packed.vertices.unpack()?,
+            edge_rows: packed.edge_rows,
+            vertex_rows: packed.vertex_rows,
+            property_bytes: packed.property_bytes,
+            checks: packed.checks,
+            warnings: packed.warnings,
+            versions: packed.versions,
+            join: packed.join,
+            contents: packed.contents,
+            places: packed.places,
         })
     }
 }

@@ -11,8 +11,7 @@ use phantom_runtime::mounts::LazyRoots;
 use phantom_store::{Error, is_on_a_disk};
 use serde::{Deserialize, Serialize};
 
-use crate::finds::identity;
-use crate::globs::ANY_FOLDERS;
+use crate::paths::{ANY_FOLDERS, identity};
 use crate::{Input, Split};
 
 /// More folders than this are joined, where that takes in no root.

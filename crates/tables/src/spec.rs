@@ -9,7 +9,6 @@ use std::iter::repeat_n;
 use phantom_format::columns::{Column, Field, Strings};
 use serde::{Deserialize, Serialize};
 
-use crate::schema::Properties;
 use crate::{Chunk, Error, IdKind, Ids, Input};
 
 /// The most tables that a spec may list.
@@ -25,6 +24,9 @@ pub struct SpecTable {
     pub paths: Vec<String>,
     /// For each column of ids, its name unless that is the usual one, and what goes before each id. Edges have two.
     pub ids: Vec<(Option<String>, Option<String>)>,
+    /// For each of those, the columns that come before it in a compound id. A plan finds them in its name.
+    #[serde(skip)]
+    pub leading: Vec<Vec<String>>,
     /// The value that its edges have in the column `type`.
     pub edge_type: Option<String>,
     /// As [`Input::edge_filter`].
@@ -98,21 +100,18 @@ impl SpecTable {
         self.ids.len() == 2
     }
 
+    pub(crate) fn has_compound_ids(&self) -> bool {
+        self.leading.iter().any(|names| !names.is_empty())
+    }
+
+    /// The names of the columns that come before one of its columns of ids.
+    pub(crate) fn leading(&self, column: usize) -> &[String] {
+        self.leading.get(column).map_or(&[], Vec::as_slice)
+    }
+
     /// What goes before each id in one of its columns of ids.
     pub(crate) fn prefix(&self, column: usize) -> &str {
         self.ids.get(column).and_then(|(_, prefix)| prefix.as_deref()).unwrap_or_default()
-    }
-}
-
-impl Join {
-    /// That of some vertex `tables`, which together have these `fields`.
-    pub(crate) fn of(fields: &[Field], tables: &[Properties]) -> Self {
-        let mut owners = BTreeMap::<_, usize>::new();
-        for field in tables.iter().flat_map(|table| &table.kept) {
-            *owners.entry(&field.name).or_default() += 1;
-        }
-        let shared = (0..fields.len()).filter(|&number| owners[&fields[number].name] > 1).collect();
-        Self { tables: if tables.len() > 1 { tables.len() } else { 0 }, shared }
     }
 }
 
@@ -131,8 +130,8 @@ impl Input {
         let edges = SpecTable {
             paths: self.edges.clone(),
             ids: vec![(self.src.clone(), None), (self.dst.clone(), None)],
-            edge_type: None,
             filter: self.edge_filter.clone(),
+            ..SpecTable::default()
         };
         let ids = vec![(self.id.clone(), None)];
         Ok(vec![edges, SpecTable { paths: self.vertices.clone(), ids, ..SpecTable::default() }])

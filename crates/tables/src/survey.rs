@@ -3,15 +3,16 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_format::columns::Kind;
-
-use crate::csv::sample::Sample;
-use crate::split::Format;
-use crate::text_options::Marks;
-use crate::{Error, MissingHeader, TextOptions};
 use phantom_store::file::File;
+
+use crate::split::Format;
+use crate::text::options::Marks;
+use crate::text::sample::Sample;
+use crate::{Error, MissingHeader, TextOptions};
 
 /// What one file holds.
 pub struct Survey {
@@ -55,7 +56,8 @@ impl Weight {
 /// What the surveys of one table's files share.
 pub struct Reading<'a> {
     pub ids: &'a [IdColumn<'a>],
-    /// The edge columns that are asked for, and that a header may have in other capitals since no file spells them so.
+    /// The edge columns that are asked for, and that a header may have in other capitals since no file spells them so,
+    /// and the leading columns of compound ids.
     pub respelled: &'a [String],
     pub missing_header: Option<MissingHeader>,
     pub text: &'a TextOptions,
@@ -137,3 +139,6 @@ pub fn sampled(forms: &[(&File, &Found)]) -> Sample {
     }
     all
 }
+
+/// How many files are surveyed at once. Most of the time goes to waiting for a disk or for S3.
+pub const SURVEY_THREADS: usize = 16;

@@ -199,7 +199,10 @@ impl Server {
         own_timeout: &SilenceTimeout,
     ) -> io::Result<()> {
         let Connection { mut reader, mut writer, mut sent, mut received, arrivals, .. } = connection;
-        while !timeout(IDLE_TIMEOUT, reader.fill_buf()).await??.is_empty() {
+        // A caller keeps a connection that it no longer needs, so it is no fault if one stays idle.
+        while let Ok(next) = timeout(IDLE_TIMEOUT, reader.fill_buf()).await
+            && !next?.is_empty()
+        {
             let reply = async {
                 let ((name, request), bulk) =
                     rpc::receive::<EncodedRequest>(&mut reader, &mut received, &arrivals, own_timeout)

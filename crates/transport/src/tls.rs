@@ -36,8 +36,8 @@ impl Tls {
         let chain: Vec<_> =
             CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>().map_err(invalid)?;
         let key = PrivateKeyDer::from_pem_slice(key).map_err(invalid)?;
-        #[allow(deprecated, reason = "the post-quantum provider needs more than a C compiler to build")]
-        let provider = Arc::new(crypto::ring::default_provider());
+        // Every node may call every other, so a thousand nodes make a million handshakes. Those of `ring` take several times as long.
+        let provider = Arc::new(crypto::aws_lc_rs::default_provider());
 
         let callers = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone());
         let mut server = ServerConfig::builder_with_provider(provider.clone())

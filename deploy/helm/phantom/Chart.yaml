@@ -2,6 +2,6 @@ apiVersion: v2
 name: phantom
 description: A distributed graph analytics engine that keeps a remote copy only where it pays
 type: application
-version: 0.1.0
-appVersion: 0.1.0
+version: 0.2.0
+appVersion: 0.2.0
 kubeVersion: ">=1.27.0-0"

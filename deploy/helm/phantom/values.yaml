@@ -1,11 +1,11 @@
 # Build it from the repository's Dockerfile, and push it where the cluster can pull it.
-image: phantom:0.1.0
+image: phantom:0.2.0
 imagePullSecrets: []
 
 # The Secret that holds the five files of `phantom credentials`. See docs/kubernetes.md.
 credentialsSecret: phantom-credentials
 
-# A Secret of AWS_* variables, for loading from S3. Leave it out if the pods have a role.
+# A Secret of AWS_*, GOOGLE_* or AZURE_* variables, for buckets. Leave it out if the pods have a role.
 s3Secret: ""
 serviceAccountName: default
 

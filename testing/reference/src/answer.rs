@@ -55,6 +55,7 @@ impl Cell {
             Value::Decimal(..) | Value::Exact(..) => {
                 Self::Decimal(decimal(value)?.normalized().to_plain_string())
             }
+            Value::Text(ref text) => Self::Label(Id::Text(text.escape_ascii().to_string())),
             _ => bail!("{value:?} is in no result"),
         })
     }
@@ -96,6 +97,11 @@ pub(crate) enum Values {
     Times(Kind, Vec<Option<i64>>),
     /// Aggregates, whose type is that of their values.
     Totals(Vec<Total>),
+    /// The labels of communities. Those of a result must follow from its own communities and the `start`.
+    Lasting {
+        labels: Vec<i64>,
+        start: Vec<Option<i64>>,
+    },
 }
 
 /// What a result must hold for an aggregate.
@@ -106,6 +112,26 @@ pub(crate) enum Total {
     Near(f64, f64),
     /// Anything, since it turns on how a float was rounded.
     Open,
+}
+
+impl Total {
+    pub fn cell(&self) -> Cell {
+        match self {
+            Self::Exactly(cell) => cell.clone(),
+            Self::Near(value, _) => Cell::Real(*value),
+            Self::Open => Cell::Null,
+        }
+    }
+
+    pub fn accepts(&self, found: &Cell) -> bool {
+        match (self, found) {
+            (Self::Open, _) => true,
+            (&Self::Near(value, error), Cell::Real(found)) => is_near(*found, (value, error)),
+            // A choice between booleans and integers gives integers, whichever it takes.
+            (Self::Exactly(Cell::Bool(truth)), Cell::Count(found)) => *found == u64::from(*truth),
+            _ => *found == self.cell(),
+        }
+    }
 }
 
 fn is_near(found: f64, (value, error): (f64, f64)) -> bool {
@@ -119,12 +145,14 @@ pub struct Answer<'g> {
 }
 
 /// The rows of an answer, apart from their graph so that they can be archived.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Table {
     /// The columns beside `id`, with their names.
     pub columns: Vec<(String, Values)>,
     /// Which vertices have a row.
     pub present: Vec<bool>,
+    /// Whether it has a row for each stored row instead. It then has no `id`, and all its columns are totals, by row.
+    pub is_by_row: bool,
     pub iterations: Option<u64>,
     pub converged: Option<bool>,
 }
@@ -150,10 +178,13 @@ impl Answer<'_> {
     pub fn check(&self, rows: impl IntoIterator<Item = (Id, Vec<Cell>)>) -> Result<()> {
         let mut unseen = self.table.present.clone();
         let communities = match &self.table.columns[..] {
-            [(_, Values::Communities { labels, resolution, links })] => Some((labels, *resolution, links)),
+            [(_, Values::Communities { labels, resolution, links }), (_, Values::Lasting { start, .. })] => {
+                Some((labels, *resolution, links, start))
+            }
             _ => None,
         };
         let mut found_labels = vec![0; communities.map_or(0, |_| unseen.len())];
+        let mut found_lasting = vec![0; found_labels.len()];
         for chunk in &rows.into_iter().chunks(1024) {
             let (ids, cells): (Vec<_>, Vec<_>) = chunk.unzip();
             for ((id, found), vertex) in ids.iter().zip(cells).zip(self.graph.numbering.find_all(&ids)) {
@@ -165,7 +196,8 @@ impl Answer<'_> {
                     "vertex {id} has {found:?}, not {:?}",
                     self.cells(vertex)
                 );
-                if let (Some(_), [Cell::Label(id)]) = (communities, &found[..]) {
+                if let (Some(_), [Cell::Label(id), Cell::Count(lasting)]) = (communities, &found[..]) {
+                    found_lasting[vertex] = *lasting as i64;
                     found_labels[vertex] = self.find_label(id).expect("the row was accepted");
                 }
             }
@@ -174,9 +206,14 @@ impl Answer<'_> {
             let missing = unseen.iter().filter(|&&unseen| unseen).count();
             bail!("{missing} rows are missing, the first for vertex {}", self.graph.ids()[vertex]);
         }
-        communities.map_or(Ok(()), |(labels, resolution, links)| {
-            partition::check(self.graph, links, &self.table.present, &found_labels, labels, resolution)
-        })
+        let Some((labels, resolution, links, start)) = communities else { return Ok(()) };
+        partition::check(self.graph, links, &self.table.present, &found_labels, labels, resolution)?;
+        let vertices = || (0..unseen.len()).filter(|&vertex| self.table.present[vertex]);
+        let lasting = partition::lasting_labels(vertices(), &found_labels, start)?;
+        if let Some(v) = vertices().find(|&v| found_lasting[v] != lasting[v]) {
+            bail!("vertex {} has the label {}, not {}", self.graph.ids()[v], found_lasting[v], lasting[v]);
+        }
+        Ok(())
     }
 
     /// The vertex that a label names, if that has a row.
@@ -191,13 +228,10 @@ impl Answer<'_> {
     fn cell(&self, values: &Values, vertex: Vertex) -> Cell {
         let label = |label: Vertex| Cell::Label(self.graph.ids()[label].clone());
         match values {
-            Values::Totals(totals) => match &totals[vertex] {
-                Total::Exactly(cell) => cell.clone(),
-                Total::Near(value, _) => Cell::Real(*value),
-                Total::Open => Cell::Null,
-            },
+            Values::Totals(totals) => totals[vertex].cell(),
             Values::Counts(counts) => Cell::Count(counts[vertex].into()),
             Values::LargeCounts(counts) => Cell::Count(counts[vertex]),
+            Values::Lasting { labels, .. } => Cell::Count(labels[vertex] as u64),
             Values::Labels(labels) | Values::Communities { labels, .. } => label(labels[vertex]),
             Values::LabelsOrNulls(labels) => labels[vertex].map_or(Cell::Null, label),
             Values::Times(kind, times) => times[vertex].map_or(Cell::Null, |time| Cell::of_time(*kind, time)),
@@ -215,14 +249,9 @@ impl Answer<'_> {
             (Values::Bounded(values), Cell::Real(found)) => {
                 values[vertex].is_some_and(|it| is_near(*found, it))
             }
-            (Values::Totals(totals), _) => match (&totals[vertex], found) {
-                (Total::Open, _) => true,
-                (&Total::Near(value, error), Cell::Real(found)) => is_near(*found, (value, error)),
-                // A choice between booleans and integers gives integers, whichever it takes.
-                (Total::Exactly(Cell::Bool(truth)), Cell::Count(found)) => *found == u64::from(*truth),
-                _ => *found == self.cell(values, vertex),
-            },
+            (Values::Totals(totals), _) => totals[vertex].accepts(found),
             (Values::Communities { .. }, Cell::Label(id)) => self.find_label(id).is_some(),
+            (Values::Lasting { .. }, Cell::Count(_)) => true,
             _ => *found == self.cell(values, vertex),
         };
         found.len() == self.table.columns.len() && self.table.columns.iter().zip(found).all(is_right)

@@ -7,7 +7,8 @@
 //! - `source` and `input` read a whole `graph` with its `numbering` and `property` columns, and `partial` reads
 //!   only what one filter keeps.
 //! - `filter` evaluates expressions over `value`s and the results that a job `uses`. Its `where` gives a `subgraph`.
-//! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files.
+//! - `algorithms` computes an `answer` on it, and `results` compares that with downloaded Parquet files,
+//!   by vertex or `by_row`.
 //! - `partition` judges communities, of which no one set is right.
 //! - `batch` checks many jobs in parallel, and `archive` keeps answers on disk for reuse.
 //! - `proof` checks results against conditions, for graphs whose edges do not fit in memory.
@@ -27,6 +28,7 @@ mod algorithms;
 mod answer;
 mod archive;
 mod batch;
+mod by_row;
 mod filter;
 mod graph;
 mod input;
@@ -48,9 +50,9 @@ pub use algorithms::{solve, solve_using};
 pub use answer::{Answer, Cell};
 pub use archive::Archive;
 pub use batch::{check_each, read_jobs};
+pub use filter::Used;
 pub use graph::Graph;
 pub use lifted::{Expected, Quotient, Tally};
 pub use proof::prove;
 pub use source::Source;
-pub use uses::Used;
 pub use value::Value;

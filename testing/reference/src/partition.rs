@@ -1,7 +1,10 @@
 //! What makes communities right where no one answer is: each is connected and is named by its smallest id, and their
 //! modularity is near that of the reference's, or above it.
 
-use anyhow::{Result, ensure};
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Result, ensure};
 
 use crate::graph::{Graph, Vertex};
 
@@ -40,7 +43,7 @@ pub(crate) fn check(
 }
 
 /// For each vertex, the smallest that a path joins it to among those with its label.
-pub(crate) fn connected_parts(links: &Links, labels: &[Vertex]) -> Vec<Vertex> {
+pub(crate) fn connected_parts(links: &Links, labels: &[impl PartialEq]) -> Vec<Vertex> {
     let mut parts = vec![None; links.len()];
     for first in 0..links.len() {
         if parts[first].is_some() {
@@ -58,6 +61,35 @@ pub(crate) fn connected_parts(links: &Links, labels: &[Vertex]) -> Vec<Vertex> {
         }
     }
     parts.into_iter().flatten().collect()
+}
+
+/// By vertex, the label that lasts from night to night, given the `communities` and the `start` of the job's `vertices`.
+pub(crate) fn lasting_labels(
+    vertices: impl Iterator<Item = Vertex>,
+    communities: &[Vertex],
+    start: &[Option<i64>],
+) -> Result<Vec<i64>> {
+    let vertices = Vec::from_iter(vertices);
+    let mut shares = BTreeMap::<i64, BTreeMap<Vertex, u64>>::new();
+    for (value, v) in vertices.iter().filter_map(|&v| Some((start[v]?, v))) {
+        *shares.entry(value).or_default().entry(communities[v]).or_default() += 1;
+    }
+    let mut offers = BTreeMap::<Vertex, Vec<_>>::new();
+    for (&value, counts) in &shares {
+        let (count, community) =
+            counts.iter().map(|(&it, &count)| (Reverse(count), it)).min().expect("it has a vertex");
+        offers.entry(community).or_default().push((count, value));
+    }
+    let mut fresh = shares.keys().next_back().map_or(0, |&greatest| i128::from(greatest) + 1)..;
+    let mut labels = BTreeMap::new();
+    for community in BTreeSet::from_iter(vertices.iter().map(|&v| communities[v])) {
+        let taken = offers.get(&community).and_then(|offers| offers.iter().min()).map(|&(_, value)| value);
+        labels
+            .insert(community, taken.or_else(|| fresh.next()?.try_into().ok()).context("no label is left")?);
+    }
+    let mut by_vertex = vec![0; start.len()];
+    vertices.into_iter().for_each(|v| by_vertex[v] = labels[&communities[v]]);
+    Ok(by_vertex)
 }
 
 /// It is 0 if the links weigh nothing.

@@ -6,7 +6,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Date32Type, Float64Type, Int64Type, TimestampMicrosecondType};
+use arrow_array::types::{
+    Date32Type, Decimal128Type, Decimal256Type, Float64Type, Int64Type, TimestampMicrosecondType,
+};
 use arrow_array::{Array, RecordBatch};
 use itertools::Itertools;
 use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
@@ -14,14 +16,18 @@ use phantom_format::columns::Kind;
 use phantom_format::jobs::Id;
 
 use crate::answer::Values;
-use crate::uses::value;
-use crate::{Answer, Cell};
+use crate::filter::exact;
+use crate::{Answer, Cell, Value};
 
 impl Answer<'_> {
     /// Checks that the Parquet files in `folder` hold exactly this answer, under the promised column names.
     pub fn check_folder(&self, folder: &Path) -> Result<()> {
         let files = files_in(folder)?;
         let batches = files.iter().map(|file| self.open(file)).flatten_ok();
+        if self.table.is_by_row {
+            let rows = batches.map(|batch| cells_by_row(&batch??)).flatten_ok();
+            return rows.process_results(|rows| self.check_by_row(rows))?;
+        }
         let rows = batches.map(|batch| self.rows_of(&batch??)).flatten_ok();
         rows.process_results(|rows| self.check(rows))?
     }
@@ -30,7 +36,7 @@ impl Answer<'_> {
         let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
         let found: Vec<_> = reader.schema().fields().iter().map(|field| field.name().as_str()).collect();
         let names = self.table.columns.iter().map(|(name, _)| name.as_str());
-        let expected: Vec<_> = ["id"].into_iter().chain(names).collect();
+        let expected: Vec<_> = (!self.table.is_by_row).then_some("id").into_iter().chain(names).collect();
         ensure!(found == expected, "{} has the columns {found:?}, not {expected:?}", file.display());
         Ok(reader.build()?)
     }
@@ -46,13 +52,18 @@ impl Answer<'_> {
     }
 }
 
+fn cells_by_row(batch: &RecordBatch) -> Result<Vec<Vec<Cell>>> {
+    let cells = |row| batch.columns().iter().map(|column| Cell::of_value(&value(column, row)?)).collect();
+    (0..batch.num_rows()).map(cells).collect()
+}
+
 /// Reads a column, which must have the type of the `expected` values.
 fn cells(expected: &Values, column: &dyn Array) -> Result<Vec<Cell>> {
     Ok(match expected {
         Values::Labels(_) | Values::LabelsOrNulls(_) | Values::Communities { .. } => {
             ids(column)?.into_iter().map(|id| id.map_or(Cell::Null, Cell::Label)).collect()
         }
-        Values::Counts(_) | Values::LargeCounts(_) => {
+        Values::Counts(_) | Values::LargeCounts(_) | Values::Lasting { .. } => {
             let counts = column.as_primitive_opt::<Int64Type>().context("counts are not int64")?;
             counts.iter().map(|count| count.map_or(Cell::Null, |count| Cell::Count(count as u64))).collect()
         }
@@ -97,4 +108,30 @@ pub(crate) fn ids(column: &dyn Array) -> Result<Vec<Option<Id>>> {
     } else {
         bail!("ids are {}, neither int64 nor strings", column.data_type())
     }
+}
+
+pub(crate) fn value(column: &dyn Array, row: usize) -> Result<Value> {
+    Ok(if column.is_null(row) {
+        Value::Null
+    } else if let Some(integers) = column.as_primitive_opt::<Int64Type>() {
+        Value::Int(integers.value(row))
+    } else if let Some(floats) = column.as_primitive_opt::<Float64Type>() {
+        Value::Float(floats.value(row))
+    } else if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
+        Value::Time(times.value(row))
+    } else if let Some(days) = column.as_primitive_opt::<Date32Type>() {
+        Value::Date(days.value(row).into())
+    } else if let Some(truths) = column.as_boolean_opt() {
+        Value::Bool(truths.value(row))
+    } else if let Some(decimals) = column.as_primitive_opt::<Decimal128Type>() {
+        exact(&decimals.value_as_string(row).parse()?)?
+    } else if let Some(decimals) = column.as_primitive_opt::<Decimal256Type>() {
+        exact(&decimals.value_as_string(row).parse()?)?
+    } else if let Some(texts) = column.as_string_opt::<i32>() {
+        texts.value(row).into()
+    } else if let Some(strings) = column.as_binary_opt::<i32>() {
+        Value::Text(strings.value(row).into())
+    } else {
+        bail!("no job computes a column of {}", column.data_type())
+    })
 }

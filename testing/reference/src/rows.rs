@@ -5,37 +5,15 @@ use std::collections::BTreeMap;
 use anyhow::{Result, ensure};
 use rayon::prelude::*;
 
-use crate::filter::{Expression, Row, Scope, double};
+use crate::filter::{Expression, Row, Scope, Used, double};
 use crate::graph::Vertex;
-use crate::subgraph::Subgraph;
-use crate::uses::Used;
+use crate::subgraph::{Direction, Subgraph, passing_rows};
 
 /// The rows that pass a job's `where` and `edge_where`.
 pub(crate) struct Passing {
     /// For each vertex, the rows that leave it, each as the vertex sees it.
     leaving: BTreeMap<Vertex, Vec<Row>>,
     arriving: BTreeMap<Vertex, Vec<Row>>,
-}
-
-/// The rows that pass a job's `where` and `edge_where`, each as its source sees it.
-pub(crate) fn passing_rows(graph: &Subgraph) -> Result<Vec<Row>> {
-    let unused = Used::default();
-    let filter = graph
-        .edge_where
-        .as_ref()
-        .map(|text| Expression::parse(graph.graph, &unused, text, Scope::Row))
-        .transpose()?;
-    let passes = |(number, &[src, dst]): (usize, &[u32; 2])| {
-        let row = [src as Vertex, dst as Vertex, number];
-        let verdict = match &filter {
-            _ if src == dst || !graph.contains(row[0]) || !graph.contains(row[1]) => Some(false),
-            Some(filter) => filter.verdict(row)?,
-            None => Some(true),
-        };
-        ensure!(verdict.is_some(), "`edge_where` overflows");
-        Ok((verdict == Some(true)).then_some(row))
-    };
-    graph.graph.row_ends().par_iter().enumerate().map(passes).filter_map(Result::transpose).collect()
 }
 
 /// The source, the target and the weight of each of those.
@@ -47,15 +25,22 @@ pub(crate) fn weighted_rows(graph: &Subgraph, weight: &str) -> Result<Vec<(Verte
         ensure!(weight >= 0.0 && weight.is_finite(), "a row weighs {weight}");
         Ok((row[0], row[1], weight))
     };
-    passing_rows(graph)?.into_par_iter().map(weigh).collect()
+    passing_rows(graph, |_, _| true)?.into_par_iter().map(weigh).collect()
 }
 
 impl Passing {
-    pub fn of(graph: &Subgraph) -> Result<Self> {
+    /// Those of the `chosen` vertices, in a direction.
+    pub fn of(graph: &Subgraph, chosen: &[bool], direction: Direction) -> Result<Self> {
         let mut passing = Self { leaving: BTreeMap::new(), arriving: BTreeMap::new() };
-        for [src, dst, number] in passing_rows(graph)? {
-            passing.leaving.entry(src).or_default().push([src, dst, number]);
-            passing.arriving.entry(dst).or_default().push([dst, src, number]);
+        let leaves = |src: Vertex| chosen[src] && direction != Direction::In;
+        let arrives = |dst: Vertex| chosen[dst] && direction != Direction::Out;
+        for [src, dst, number] in passing_rows(graph, |src, dst| leaves(src) || arrives(dst))? {
+            if leaves(src) {
+                passing.leaving.entry(src).or_default().push([src, dst, number]);
+            }
+            if arrives(dst) {
+                passing.arriving.entry(dst).or_default().push([dst, src, number]);
+            }
         }
         Ok(passing)
     }

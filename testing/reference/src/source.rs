@@ -39,7 +39,10 @@ impl Graph {
         for job in jobs {
             let values = job.params.get("values").and_then(|values| values.as_object()).into_iter().flatten();
             filters.extend(
-                values.map(|(_, call)| call).chain(job.params.get("by")).filter_map(|it| it.as_str()),
+                values
+                    .map(|(_, call)| call)
+                    .chain(["by", "start", "rows_where"].into_iter().filter_map(|it| job.params.get(it)))
+                    .filter_map(|it| it.as_str()),
             );
         }
         let is_named = |name: &str| filters.iter().any(|filter| filter.contains(&name.replace('"', "\"\"")));
@@ -64,7 +67,7 @@ impl Graph {
 fn needs_rows(job: &Job) -> bool {
     job.edge_where.is_some()
         || ["weight", "time"].iter().any(|&field| job.params.contains_key(field))
-        || ["aggregate", "degree"].contains(&job.algorithm.as_str())
+        || ["aggregate", "degree", "rows"].contains(&job.algorithm.as_str())
 }
 
 /// Reads a plan, and if that fails reads it again with its text files whole, in case one was cut inside quotes.

@@ -1,4 +1,4 @@
-//! The subgraph that a job's `where` and `edge_where` leave.
+//! The subgraph that a job's `where`, `edge_where` and `isolated` leave.
 
 use anyhow::{Context, Result, ensure};
 use itertools::Itertools;
@@ -6,10 +6,8 @@ use phantom_format::jobs::{Id, Job};
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use crate::filter;
+use crate::filter::{self, Expression, Row, Scope, Used};
 use crate::graph::{Adjacency, Edge, Graph, Vertex};
-use crate::rows::passing_rows;
-use crate::uses::Used;
 
 /// Which way a job follows the edges.
 #[derive(Clone, Copy, Default, PartialEq, Deserialize)]
@@ -59,6 +57,30 @@ impl<'g> Subgraph<'g> {
         );
         let mut subgraph = Self { graph, selected, stops, edge_where: job.edge_where.clone(), passing: None };
         let mut job = job.clone();
+        // Those two read the rows themselves, and with sources only some rows may fail them.
+        let reads_few_rows = job.has_sources() && ["aggregate", "degree"].contains(&job.algorithm.as_str());
+        if job.drops_isolated() {
+            let mut matters = subgraph.array(!reads_few_rows);
+            if reads_few_rows {
+                job.sources
+                    .iter()
+                    .flatten()
+                    .flat_map(|id| graph.numbering.find(id))
+                    .for_each(|v| matters[v] = true);
+                if let Some(filter) = &job.sources_where {
+                    matters = filter::verdicts(graph, used, filter)?
+                        .into_iter()
+                        .map(|it| it != Some(false))
+                        .collect();
+                }
+            }
+            let mut has_row = subgraph.array(false);
+            for [src, dst, _] in passing_rows(&subgraph, |src, dst| matters[src] || matters[dst])? {
+                has_row[src] = true;
+                has_row[dst] = true;
+            }
+            subgraph.selected = subgraph.map(false, |v| has_row[v] || !matters[v]);
+        }
         if let Some(filter) = job.sources_where.take() {
             ensure!(job.sources.is_none(), "the job has both `sources` and `sources_where`");
             let is_picked = filter::select_using(graph, used, &filter, |v| subgraph.contains(v))?;
@@ -73,9 +95,9 @@ impl<'g> Subgraph<'g> {
         if job.sources.as_ref().is_some_and(|ids| ids.is_empty()) {
             subgraph.selected.fill(false);
         }
-        if job.edge_where.is_some() {
+        if job.edge_where.is_some() && !reads_few_rows {
             let edge = |[src, dst, _]: [usize; 3]| Edge::new(src as u32, dst as u32);
-            let edges = passing_rows(&subgraph)?.into_iter().map(edge).collect();
+            let edges = passing_rows(&subgraph, |_, _| true)?.into_iter().map(edge).collect();
             subgraph.passing = Some(Adjacency::both_ways(graph.ids().len(), edges));
         }
         Ok((subgraph, job))
@@ -125,6 +147,14 @@ impl<'g> Subgraph<'g> {
         successors.into_iter().flatten().merge(predecessors.into_iter().flatten()).dedup()
     }
 
+    /// For each vertex of the whole graph, whether it is among some sources, or without any whether it is selected.
+    pub fn chosen(&self, sources: Option<&[Id]>) -> Result<Vec<bool>> {
+        let Some(sources) = sources else { return Ok(self.selected.clone()) };
+        let mut chosen = self.array(false);
+        self.sources(sources)?.into_iter().for_each(|vertex| chosen[vertex] = true);
+        Ok(chosen)
+    }
+
     /// The distinct vertices that `ids` name.
     pub fn sources(&self, ids: &[Id]) -> Result<Vec<Vertex>> {
         let find = |id| {
@@ -134,4 +164,30 @@ impl<'g> Subgraph<'g> {
         };
         ids.iter().unique().map(find).collect()
     }
+}
+
+/// The rows that pass a job's `where` and `edge_where`, each as its source sees it. Only those are looked at whose two
+/// ends `are_read`.
+pub(crate) fn passing_rows(
+    graph: &Subgraph,
+    are_read: impl Fn(Vertex, Vertex) -> bool + Sync,
+) -> Result<Vec<Row>> {
+    let unused = Used::default();
+    let filter = graph
+        .edge_where
+        .as_ref()
+        .map(|text| Expression::parse(graph.graph, &unused, text, Scope::Row))
+        .transpose()?;
+    let passes = |(number, &[src, dst]): (usize, &[u32; 2])| {
+        let row = [src as Vertex, dst as Vertex, number];
+        let verdict = match &filter {
+            _ if src == dst || !graph.contains(row[0]) || !graph.contains(row[1]) => Some(false),
+            _ if !are_read(row[0], row[1]) => Some(false),
+            Some(filter) => filter.verdict(row)?,
+            None => Some(true),
+        };
+        ensure!(verdict.is_some(), "`edge_where` overflows");
+        Ok((verdict == Some(true)).then_some(row))
+    };
+    graph.graph.row_ends().par_iter().enumerate().map(passes).filter_map(Result::transpose).collect()
 }

@@ -8,22 +8,13 @@ use std::fs::File;
 use std::mem::discriminant;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail, ensure};
-use arrow_array::Array;
-use arrow_array::cast::AsArray;
-use arrow_array::types::{
-    Date32Type, Decimal128Type, Decimal256Type, Float64Type, Int64Type, TimestampMicrosecondType,
-};
+use anyhow::{Context, Result, ensure};
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job, Target};
 
-use crate::filter::exact;
-use crate::results::{files_in, ids};
+use crate::filter::Used;
+use crate::results::{files_in, ids, value};
 use crate::{Answer, Cell, Graph, Value};
-
-/// Columns by their names, `alias.column`, with a value for every vertex.
-#[derive(Default)]
-pub struct Used(pub(crate) BTreeMap<String, Vec<Value>>);
 
 impl Used {
     /// Reads what `job` uses: the jobs of its batch from `batch/<name>/`, and `earlier` ones from a folder each.
@@ -90,28 +81,4 @@ impl Used {
         }
         Ok(())
     }
-}
-
-pub(crate) fn value(column: &dyn Array, row: usize) -> Result<Value> {
-    Ok(if column.is_null(row) {
-        Value::Null
-    } else if let Some(integers) = column.as_primitive_opt::<Int64Type>() {
-        Value::Int(integers.value(row))
-    } else if let Some(floats) = column.as_primitive_opt::<Float64Type>() {
-        Value::Float(floats.value(row))
-    } else if let Some(times) = column.as_primitive_opt::<TimestampMicrosecondType>() {
-        Value::Time(times.value(row))
-    } else if let Some(days) = column.as_primitive_opt::<Date32Type>() {
-        Value::Date(days.value(row).into())
-    } else if let Some(truths) = column.as_boolean_opt() {
-        Value::Bool(truths.value(row))
-    } else if let Some(decimals) = column.as_primitive_opt::<Decimal128Type>() {
-        exact(&decimals.value_as_string(row).parse()?)?
-    } else if let Some(decimals) = column.as_primitive_opt::<Decimal256Type>() {
-        exact(&decimals.value_as_string(row).parse()?)?
-    } else if let Some(texts) = column.as_string_opt::<i32>() {
-        texts.value(row).into()
-    } else {
-        bail!("no job computes a column of {}", column.data_type())
-    })
 }

@@ -10,12 +10,13 @@ use rand::{Rng, SeedableRng};
 use tracing::info;
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, Calm, Storm, Undo, cut, stop};
 use crate::network::{HostId, NetworkModel};
 use crate::oracle::stock_of;
 use crate::racks::spec;
-use crate::scenario::{final_tally, pick};
+use crate::scenario::final_tally;
 use crate::workload::Errands;
 use crate::world::{Shape, World};
 

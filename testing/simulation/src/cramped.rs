@@ -1,6 +1,6 @@
 //! Scenarios in which the nodes have little memory, and perhaps unequal amounts of it.
 //!
-//! The same pass then runs at one width in one group and at another in the next, so that hedges, moves and resumes change
+//! The same pass then runs at one width in one group and at another in the next, so that pauses, moves and resumes change
 //! it. The limits bind the coordinator's plans, and what a load may hold. All nodes share one allocator here, so none is
 //! ever stopped at its limit.
 
@@ -20,10 +20,11 @@ use serde_json::json;
 use tracing::info;
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, Storm};
 use crate::network::{HostId, NetworkModel};
-use crate::scenario::{final_tally, pick};
+use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -141,14 +142,14 @@ fn batches(spec: &Spec) -> Result<Vec<Vec<Job>>> {
     kinds.into_iter().map(batch).collect()
 }
 
-/// Pauses a node for long enough to start a hedge, and kills one when the passes have gone on for a little.
+/// Pauses a node for long enough that the others go on without it, and kills one when the passes have gone on for a little.
 enum Ambush {
     /// Until the network has delivered this many frames of work.
     BeforePause(u64),
     /// Until all other work has ended or stalled.
     Paused(HostId, Duration),
-    /// Until a hedge has sent a few frames, or it is clear that there is none.
-    BeforeHedge(HostId, u64, Duration),
+    /// Until the others have sent a few frames without it, or it is clear that they wait.
+    BeforeBypass(HostId, u64, Duration),
     BeforeKill(u64),
     Killed(HostId, Duration),
     Over,
@@ -177,9 +178,9 @@ impl Adversary for Ambush {
                 *self = Self::Paused(node, now + Duration::from_secs(1));
             }
             Self::Paused(node, until) if now >= until => {
-                *self = Self::BeforeHedge(node, work_after(world, 12), now + Duration::from_secs(3));
+                *self = Self::BeforeBypass(node, work_after(world, 12), now + Duration::from_secs(3));
             }
-            Self::BeforeHedge(node, due, until) if work >= due || now >= until => {
+            Self::BeforeBypass(node, due, until) if work >= due || now >= until => {
                 info!(at = ?now, node, "RESUME");
                 world.processes[node].iter_mut().for_each(|process| process.host.resume());
                 *self = Self::BeforeKill(work_after(world, 120));

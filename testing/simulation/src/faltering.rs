@@ -9,11 +9,12 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, Calm, stop};
 use crate::network::{HostId, NetworkModel};
 use crate::racks::{run_batch, spec};
-use crate::scenario::{final_tally, job_pools, pick};
+use crate::scenario::{final_tally, job_pools};
 use crate::workload::Workload;
 use crate::world::{Shape, Site, World};
 

@@ -131,6 +131,11 @@ impl Storm {
         storm
     }
 
+    /// The same with so many faults.
+    pub fn with_faults(self, faults_left: usize) -> Self {
+        Self { faults_left, ..self }
+    }
+
     pub fn lossy_host(&self) -> HostId {
         self.lossy_host
     }

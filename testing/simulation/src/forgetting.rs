@@ -1,11 +1,13 @@
 //! Ways to forget a write that take more than a store that goes back: rot, full disks, absences and a second coordinator.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
-use phantom_api::{JobId, ProcessState, Service, Submission};
+use phantom_api::{Command, ErrorKind, JobId, ProcessState, Service, Submission, Target};
 use phantom_catalogue::Memory;
+use phantom_coordinator::Coordinator;
 use phantom_storage::disk::Fault;
 use phantom_storage::{Disk, MemoryDisk};
 use rand::Rng;
@@ -123,7 +125,7 @@ pub fn rerun_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
     let batch = padded_batch(&mut client, "large", 500_000)?;
     ensure!(!client.submit_unless_full(&batch)?, "a keeper has had room");
     // Its end is not the one that this request saw, as if an earlier try had been carried out.
-    let repeat = |service: phantom_coordinator::Coordinator| async move {
+    let repeat = |service: Coordinator| async move {
         match service.rerun(JobId(1), Some(0), None).await {
             Err(error) if error.message.contains("too full to keep a copy") => Ok(false),
             answer => answer.map(|_| true),
@@ -166,6 +168,48 @@ pub fn removals_outgrow_the_reserve(seed: u64) -> Result<Vec<String>> {
         client.call(|service| async move { service.remove_job(JobId(id)).await })?.ok();
     }
     lose_the_host(&mut client)
+}
+
+/// Removes a job behind a write that no keeper has room for, perhaps with a new leader between the tries. Returns whether any try is
+/// confirmed while the disks stay full. One must be once there is room, and the job must then stay gone though the store is lost.
+pub fn removal_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
+    let nodes = 2 + seed as usize % 4;
+    let mut client = with_embedded_store(seed, nodes)?;
+    set_fault(&client, 0..nodes, Some(Fault::Full));
+    let batch = padded_batch(&mut client, "large", 500_000)?;
+    ensure!(!client.submit_unless_full(&batch)?, "a keeper has had room");
+    // This is what the server does with a try, and what a client makes of the answer.
+    let remove = |service: Coordinator| async move {
+        let service = Arc::new(service).for_command(Command {
+            caller: String::new(),
+            key: "removal".into(),
+            timing: None,
+        });
+        let outcome = match service.job(JobId(1)).await {
+            Ok(_) => service.remove_job(JobId(1)).await,
+            Err(gone) if gone.kind == ErrorKind::NotFound => {
+                service.note_refusal(Target::Job(JobId(1)), &gone).await
+            }
+            Err(error) => Err(error),
+        };
+        match outcome {
+            Err(error) if error.message.contains("too full to keep a copy") => Ok(false),
+            outcome => outcome.map(|()| true),
+        }
+    };
+    let mut is_confirmed = client.call(remove)??;
+    ensure!(names_of_jobs(&mut client)? == ["large"], "the removal has freed nothing");
+    if seed.is_multiple_of(3) {
+        let leader = client.world.coordinators().start;
+        client.world.kill(leader);
+        client.world.start(leader);
+    }
+    is_confirmed |= client.call(remove)??;
+    set_fault(&client, 0..nodes, None);
+    ensure!(client.call(remove)??, "it is refused though there is room");
+    let left = lose_the_host(&mut client)?;
+    ensure!(left == ["large"], "{left:?} are left");
+    Ok(is_confirmed)
 }
 
 /// Has the store forget a batch that only two machines of seven saw. They return when the others have taken another, perhaps with

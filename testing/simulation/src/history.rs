@@ -10,7 +10,6 @@ use phantom_catalogue::{Backup, Catalogue, Memory, Store};
 use phantom_generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, MemoryDisk};
-use phantom_transport::Routing;
 use rand::distr::{Alphanumeric, SampleString};
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -20,7 +19,6 @@ use serde_json::json;
 use crate::client::Client;
 use crate::faults::Calm;
 use crate::host::Host;
-use crate::network::NetworkModel;
 use crate::workload::Workload;
 use crate::world::{FAILURE_TIMEOUT, Role, Shape, World};
 
@@ -29,15 +27,7 @@ const DAY: Duration = Duration::from_secs(86_400);
 
 /// A cluster of two coordinators, with one job done.
 pub(crate) fn with_a_result(seed: u64, machines: usize, prepare: impl FnOnce(&mut World)) -> Result<Client> {
-    let network_model = NetworkModel { latency: 20, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape = Shape {
-        machines,
-        nodes: machines,
-        coordinators: 2,
-        routing: Routing::Auto,
-        network_model,
-        is_restless: false,
-    };
+    let shape = Shape { coordinators: 2, ..Shape::plain(machines, 20) };
     let mut world = World::new(shape, SmallRng::seed_from_u64(seed));
     prepare(&mut world);
     let jobs = [serde_json::from_value(json!({"name": "job", "algorithm": "cc"}))?];
@@ -675,7 +665,7 @@ pub fn store_and_a_node_forget_many_leaders(seed: u64) -> Result<usize> {
 /// return. Both histories have acknowledged writes, so the coordinators must stop, which is an error.
 pub fn cluster_goes_on_without_a_restore(seed: u64) -> Result<Vec<String>> {
     let mut client = with_a_result(seed, 4, |_| {})?;
-    crate::voters::label_two_of_four(&mut client, &[0, 1])?;
+    crate::racks::label_two_of_four(&mut client, &[0, 1])?;
     let backup = client.call(|service| async move { service.backup().await })??;
     submit(&mut client, "given-up")?;
     let world = &mut client.world;

@@ -20,6 +20,8 @@ use crate::workload::Workload;
 use crate::world::{FAILURE_TIMEOUT, Role, Shape, Site, World};
 
 const NODES: usize = 32;
+/// One node is a spare.
+const SEATS: u64 = 31;
 
 /// Two racks with a loaded snapshot, and the jobs of a short batch, which have run once in so many groups.
 fn after_one_batch(seed: u64, coordinators: usize, groups: u32) -> Result<(Workload, Vec<Job>)> {
@@ -54,7 +56,7 @@ pub fn layouts_outlive_a_leader(seed: u64, groups: u32) -> Result<Tally> {
     let (mut workload, jobs) = after_one_batch(seed, 1 + seed as usize % 2, groups)?;
     let world = &mut workload.client.world;
     let before = layouts_built(world);
-    ensure!(before >= NODES as u64, "only {before} parts of layouts were counted");
+    ensure!(before >= SEATS, "only {before} parts of layouts were counted");
     stop(world, vec![leader_of(world)], World::kill).apply(world);
     workload.run(&jobs, None, true, false, NonZeroU32::new(groups))?;
     let built = layouts_built(&workload.client.world) - before;

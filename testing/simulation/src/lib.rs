@@ -5,8 +5,9 @@
 //!
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn. Some seeds first give it an `age`.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
-//! - The `oracle` checks what the client is told against the reference implementation and against the disks.
-//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `sickness`, `silences`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - The `oracle` checks what the client is told against the reference implementation and against the disks. A `ledger` checks
+//!   the answers about single accounts.
+//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `segments`, `sickness`, `silences`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -19,6 +20,7 @@
 mod abandoned;
 mod age;
 mod away;
+mod choice;
 mod client;
 mod copies;
 mod cramped;
@@ -32,6 +34,7 @@ mod history;
 mod host;
 mod keepers;
 mod large;
+mod ledger;
 mod links;
 mod loading;
 mod network;
@@ -42,6 +45,8 @@ mod racks;
 mod resets;
 mod restarts;
 mod scenario;
+mod seats;
+mod segments;
 mod sickness;
 mod silences;
 mod slowness;
@@ -63,8 +68,8 @@ pub use faltering::{faltering_rack, faltering_rack_is_repaired_at_once};
 pub use forgetting::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
     new_leader_confirms_a_batch_without_a_tail, new_leader_removes_on_full_disks,
-    removals_outgrow_the_reserve, replaced_coordinator_answers, rerun_is_confirmed_without_a_tail,
-    store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
+    removal_is_confirmed_without_a_tail, removals_outgrow_the_reserve, replaced_coordinator_answers,
+    rerun_is_confirmed_without_a_tail, store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
     witnesses_of_an_unanswered_batch_return_late,
 };
 pub use greetings::nodes_return_before_the_store;
@@ -81,17 +86,19 @@ pub use history::{
 pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
 pub use large::{batch_across_a_wide_cut, layouts_outlive_a_leader};
 pub use links::{LinkFault, batches_despite};
-pub use loading::crash_during_load;
+pub use loading::{bytes_of_a_load, crash_during_load};
 pub use nights::night_storm;
 pub use racks::{rack_lost_for_good, rack_storm};
 pub use resets::{Resets, changes_of_leader};
 pub use restarts::restart_storm;
 pub use scenario::{
-    Crash, analysis_storm, community_storm, crash_during_aggregate, crash_during_commits,
-    crash_during_dependent_search, crash_during_leiden, crash_during_split_jobs, dependent_storm,
-    grouped_storm, money_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm,
-    window_storm,
+    Crash, account_storm, analysis_storm, community_storm, crash_during_aggregate, crash_during_commits,
+    crash_during_dependent_search, crash_during_leiden, crash_during_rows, crash_during_split_jobs,
+    dependent_storm, grouped_storm, isolation_storm, money_storm, restless_storm, row_storm, sick_storm,
+    spare_storm, sparse_storm, storm, structure_storm, window_storm,
 };
+pub use seats::{Blow, builders_after};
+pub use segments::segment_storm;
 pub use sickness::{
     Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
     one_disk_sickens, repair_while_most_disks_hang, tables_rot_on_a_read_only_disk,
@@ -104,3 +111,4 @@ pub use voters::{
     half_is_lost, keepers_boot_last, leader_changes_while_a_write_waits, minority_boots_first,
     most_are_lost_during_a_write, two_of_four_are_lost,
 };
+pub use workload::question_storm;

@@ -9,7 +9,6 @@ use anyhow::{Result, ensure};
 use futures::FutureExt;
 use phantom_catalogue::Catalogue;
 use phantom_generate::{Model, Spec};
-use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
@@ -17,7 +16,7 @@ use serde_json::json;
 use crate::Tally;
 use crate::client::Client;
 use crate::faults::Adversary;
-use crate::network::{Endpoint, HostId, NetworkModel};
+use crate::network::{Endpoint, HostId};
 use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
@@ -49,15 +48,7 @@ pub fn batches_despite(fault: LinkFault, seed: u64) -> Result<Tally> {
     let first = random.random_range(0..nodes);
     let second = (first + random.random_range(1..nodes)) % nodes;
     let is_of_leader = matches!(fault, LinkFault::LeaderCutFromPartners | LinkFault::LeaderCutFromAll);
-    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape = Shape {
-        machines: nodes,
-        nodes,
-        coordinators: if is_of_leader { 2 } else { 1 },
-        routing: Routing::Auto,
-        network_model,
-        is_restless: false,
-    };
+    let shape = Shape { coordinators: if is_of_leader { 2 } else { 1 }, ..Shape::plain(nodes, 2) };
     let lasts = Rc::new(Cell::new(false));
     let adversary = BadLink { fault, first, second, leader: None, lasts: lasts.clone() };
     let job = |iterations: u32| {

@@ -18,10 +18,11 @@ use serde_json::json;
 use tracing::info;
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
-use crate::faults::Adversary;
+use crate::faults::{Adversary, Calm};
 use crate::network::{HostId, NetworkModel};
-use crate::scenario::{final_tally, pick};
+use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -96,6 +97,32 @@ fn night(seed: u64, limited: Limited, healthy_load_time: Option<Duration>) -> Re
         .add("crashes between the start of a job and the end of its load", hit_early_jobs.into());
     workload.client.wait(outage)?;
     Ok((final_tally(workload.end(0)?), load_time))
+}
+
+/// How many bytes a load on eight nodes sends, if one is lost once it has sent `lost_after` of them. A batch then checks the snapshot.
+pub fn bytes_of_a_load(seed: u64, lost_after: u64) -> Result<u64> {
+    const NODES: usize = 8;
+    let shape = Shape::plain(NODES, 1);
+    let mut client = Client::new(World::new(shape, SmallRng::seed_from_u64(seed)), Calm);
+    client.wait(Duration::from_secs(15))?;
+    client.world.network.lock().bandwidths.extend((0..NODES).map(|node| (node, BYTES_A_SECOND)));
+    let sent = |workload: &Workload| workload.client.world.network.lock().sent_bytes;
+
+    let jobs = &batch()?[..2];
+    let mut workload =
+        Workload::new(client, Spec { seed, ..Spec::new(Model::Payments, 400_000) }, "partial", jobs)?;
+    let before = sent(&workload);
+    let mut victim = Some(seed as usize % NODES);
+    while !workload.is_loaded(Duration::ZERO)? {
+        if let Some(victim) = victim.take_if(|_| sent(&workload) - before > lost_after) {
+            workload.client.world.kill(victim);
+        }
+    }
+    let bytes = sent(&workload) - before;
+    let world = &mut workload.client.world;
+    world.hosts().for_each(|host| world.start(host));
+    workload.run(jobs, None, true, false, None)?;
+    workload.end(0).map(|_| bytes)
 }
 
 fn batch() -> Result<Vec<Job>> {

@@ -4,9 +4,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 use phantom_simulation::{
-    Tally, analysis_storm, away_storm, community_storm, cramped_storm, crash_during_load, dependent_storm,
-    faltering_rack, grouped_storm, money_storm, night_storm, operator_storm, rack_lost_for_good, rack_storm,
-    restart_storm, restless_storm, sick_storm, sparse_storm, storm, structure_storm, window_storm,
+    Tally, account_storm, analysis_storm, away_storm, community_storm, cramped_storm, crash_during_load,
+    dependent_storm, faltering_rack, grouped_storm, isolation_storm, money_storm, night_storm,
+    operator_storm, question_storm, rack_lost_for_good, rack_storm, restart_storm, restless_storm, row_storm,
+    segment_storm, sick_storm, spare_storm, sparse_storm, storm, structure_storm, window_storm,
 };
 use rayon::prelude::*;
 
@@ -46,6 +47,18 @@ struct Args {
     /// Gives the graph edge columns, and the jobs filters on those.
     #[arg(long)]
     windows: bool,
+    /// Runs jobs of `rows`, whose results are not keyed by vertex.
+    #[arg(long)]
+    rows: bool,
+    /// Asks about a few accounts of a graph with edge columns.
+    #[arg(long)]
+    accounts: bool,
+    /// Asks for single vertices, their latest rows and results' leading rows, with integer or string ids.
+    #[arg(long)]
+    questions: bool,
+    /// As --windows and --accounts, with jobs that drop their isolated vertices.
+    #[arg(long)]
+    isolated: bool,
     /// As --groups, under leaders that split jobs and move passes at random.
     #[arg(long)]
     restless: bool,
@@ -58,9 +71,15 @@ struct Args {
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
+    /// Runs on about 30 machines, of which one is a spare.
+    #[arg(long)]
+    spares: bool,
     /// Loads night after night of a sliding window, each like the last, and removes the last.
     #[arg(long)]
     nights: bool,
+    /// Loads a month of nights whose files come, change and go, and removes their snapshots in any order.
+    #[arg(long)]
+    segments: bool,
     /// Gives the machines racks, some of which are away at a time, and adds spot machines.
     #[arg(long)]
     racks: bool,
@@ -94,11 +113,17 @@ fn main() -> ExitCode {
         money,
         communities,
         windows,
+        rows,
+        accounts,
+        questions,
+        isolated,
         restless,
         sick,
         cramped,
         loading,
+        spares,
         nights,
+        segments,
         racks,
         rack_lost,
         faltering,
@@ -111,6 +136,10 @@ fn main() -> ExitCode {
         _ if uses => dependent_storm,
         _ if analysis => analysis_storm,
         _ if windows => window_storm,
+        _ if rows => row_storm,
+        _ if accounts => account_storm,
+        _ if questions => question_storm,
+        _ if isolated => isolation_storm,
         _ if money => money_storm,
         _ if communities => community_storm,
         _ if restless => restless_storm,
@@ -123,6 +152,8 @@ fn main() -> ExitCode {
         _ if operator => operator_storm,
         _ if away => away_storm,
         _ if nights => night_storm,
+        _ if spares => spare_storm,
+        _ if segments => segment_storm,
         _ if loading => crash_during_load,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,

@@ -1,14 +1,16 @@
 //! Night after night of a sliding window, while random faults overlap. Each load is like the last, which is removed during it or
-//! after it. The rows that it carries over, and the splits of the vertex table that it shares, must then give right answers.
+//! after it. The segments that it inherits, and the splits of the vertex table that it shares, must then give right answers.
 //!
 //! The input is in real files, which no fault touches.
 
 use std::fs;
+use std::ops::RangeInclusive;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::Result;
-use phantom_api::{self as api, LoadRequest};
+use phantom_api as api;
+use phantom_api::LoadRequest;
 use phantom_format::jobs::Job;
 use phantom_reference::{Graph, Source};
 use phantom_tables::Input;
@@ -19,10 +21,11 @@ use serde_json::json;
 use tracing::info;
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::Storm;
 use crate::network::NetworkModel;
-use crate::scenario::{final_tally, pick};
+use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -36,16 +39,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// Loads nights on a random cluster, and runs a batch on each, until a storm is over.
 pub fn night_storm(seed: u64) -> Result<Tally> {
     let random = &mut SmallRng::seed_from_u64(seed);
-    let machines = random.random_range(2..=6);
-    let latency = pick(random, [1, 3]);
-    let shape = Shape {
-        machines,
-        nodes: machines + random.random_range(0..=1),
-        coordinators: random.random_range(1..=3),
-        routing: Routing::Auto,
-        network_model: NetworkModel { latency, delay_probability: 0.0005, replay_probability: 0.02 },
-        is_restless: false,
-    };
+    let shape = random_shape(random, 2..=6);
     let folder = tempfile::tempdir()?;
     let table = |name: &str| vec![folder.path().join(name).display().to_string()];
     let files = api::Files {
@@ -87,7 +81,20 @@ pub fn night_storm(seed: u64) -> Result<Tally> {
     Ok(final_tally(workload.end(random.random_range(0..shape.nodes))?))
 }
 
-fn name(night: u64) -> String {
+pub fn random_shape(random: &mut SmallRng, machines: RangeInclusive<usize>) -> Shape {
+    let machines = random.random_range(machines);
+    let latency = pick(random, [1, 3]);
+    Shape {
+        machines,
+        nodes: machines + random.random_range(0..=1),
+        coordinators: random.random_range(1..=3),
+        routing: Routing::Auto,
+        network_model: NetworkModel { latency, delay_probability: 0.0005, replay_probability: 0.02 },
+        is_restless: false,
+    }
+}
+
+pub fn name(night: u64) -> String {
     format!("night-{night}")
 }
 
@@ -122,7 +129,7 @@ fn write_accounts(folder: &Path, file: u64, night: u64, random: &mut SmallRng) -
 }
 
 /// Gives the file a time on that `day`, since nights here pass faster than a disk's clock ticks.
-fn write(path: &Path, header: &str, rows: impl Iterator<Item = String>, day: u64) -> Result<()> {
+pub fn write(path: &Path, header: &str, rows: impl Iterator<Item = String>, day: u64) -> Result<()> {
     fs::create_dir_all(path.parent().expect("it is in a folder"))?;
     fs::write(path, format!("{header}\n{}", String::from_iter(rows)))?;
     Ok(fs::File::open(path)?

@@ -7,13 +7,13 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::FutureExt;
-use phantom_api::{JobId, Manifest};
-use phantom_format::graph::{Part, decode_keys};
+use phantom_api::{Blob, JobId, Manifest};
+use phantom_format::graph::{Part, RowBatch, decode_keys};
 use phantom_format::jobs::{Id, Job, Target};
 use phantom_protocol::parse_blob_name;
 use phantom_reference::{Answer, Cell, Graph, Used, solve_using};
 use phantom_runtime::Workers;
-use phantom_storage::{BlobId, Kind, MemoryDisk, Stock, Store};
+use phantom_storage::{BlobId, Disk, Kind, MemoryDisk, Stock, Store};
 use tracing::subscriber::{DefaultGuard, NoSubscriber};
 
 use crate::network::HostId;
@@ -27,12 +27,12 @@ pub struct Oracle {
     graph: Graph,
     /// The jobs that others may use, by name. Their answers must be exact.
     usable: BTreeMap<String, Job>,
-    /// The blobs of every result that was acknowledged: for each shard, its keys and its output.
-    results: BTreeMap<JobId, Vec<[Bytes; 2]>>,
+    /// The [blobs](blobs_of) of every result that was acknowledged.
+    results: BTreeMap<JobId, Vec<Bytes>>,
     /// The same blobs by id, to be looked for on the disks.
     blobs: BTreeMap<JobId, BTreeMap<BlobId, Bytes>>,
     /// The first answer to each job of `leiden`, by its text. The reference would accept others too.
-    communities: BTreeMap<String, Vec<[Bytes; 2]>>,
+    communities: BTreeMap<String, Vec<Bytes>>,
 }
 
 impl Oracle {
@@ -41,10 +41,10 @@ impl Oracle {
         Self { graph, usable, results: BTreeMap::new(), blobs: BTreeMap::new(), communities: BTreeMap::new() }
     }
 
-    /// The results that are first read from now on are of this graph.
-    pub fn go_on_with(&mut self, graph: Graph) {
-        self.graph = graph;
+    /// The results that are first read from now on are of this graph. Returns the last one.
+    pub fn go_on_with(&mut self, graph: Graph) -> Graph {
         self.communities.clear();
+        std::mem::replace(&mut self.graph, graph)
     }
 
     pub fn acknowledged(&self) -> Vec<JobId> {
@@ -67,24 +67,25 @@ impl Oracle {
         id: JobId,
         job: &Job,
         manifest: &Manifest,
-        parts: Vec<[Bytes; 2]>,
+        parts: Vec<Bytes>,
     ) -> Result<()> {
         if let Some(first) = self.results.get(&id) {
             ensure!(*first == parts, "the result has changed");
             return Ok(());
         }
-        let mut rows = Vec::new();
-        for ([keys, output], named) in parts.iter().zip(&manifest.parts) {
-            rows.extend(read_rows(keys, output)?);
-            for (blob, bytes) in [(&named.keys, keys), (&named.output, output)] {
-                self.blobs
-                    .entry(id)
-                    .or_default()
-                    .insert(parse_blob_name(&blob.name).context("a bad name")?, bytes.clone());
-            }
+        for (blob, bytes) in blobs_of(manifest).zip(&parts) {
+            let name = parse_blob_name(&blob.name).context("a bad name")?;
+            self.blobs.entry(id).or_default().insert(name, bytes.clone());
         }
-        ensure!(rows.len() as u64 == manifest.rows, "the manifest miscounts the rows");
-        self.solve(job)?.check(rows)?;
+        let (of_shards, pieces) = parts.split_at(2 * manifest.parts.len());
+        let mut rows = Vec::new();
+        for [keys, output] in of_shards.as_chunks().0 {
+            rows.extend(read_rows(keys, output)?);
+        }
+        let by_row = read_pieces(pieces, &manifest.columns)?;
+        ensure!((rows.len() + by_row.len()) as u64 == manifest.rows, "the manifest miscounts the rows");
+        let answer = self.solve(job)?;
+        if job.algorithm == "rows" { answer.check_by_row(by_row) } else { answer.check(rows) }?;
         if job.algorithm == "leiden" {
             let question = serde_json::to_string(&Job { name: String::new(), ..job.clone() })?;
             let first = self.communities.entry(question).or_insert_with(|| parts.clone());
@@ -157,7 +158,7 @@ fn check_blobs<'a>(
 pub fn check_snapshots(world: &World) -> Result<()> {
     let mut copies = BTreeMap::<BlobId, Vec<(HostId, u32)>>::new();
     for (node, disk) in world.disks.iter().enumerate() {
-        for copy in stock_of(disk)?.holdings().filter(|copy| copy.object.kind == Kind::Snapshot) {
+        for copy in kept_stock_of(disk)?.holdings().filter(|copy| copy.object.kind == Kind::Snapshot) {
             copies.entry(copy.object.blob(copy.shard, 0)).or_default().push((node, copy.pieces));
         }
     }
@@ -189,6 +190,17 @@ pub fn stock_of(disk: &MemoryDisk) -> Result<Stock> {
     Ok(after_power_loss(disk, KEEPS_NOTHING)?.stock())
 }
 
+/// The same, without the files that have been deleted. Nothing syncs a deletion, so a power loss may bring one back, as garbage.
+fn kept_stock_of(disk: &MemoryDisk) -> Result<Stock> {
+    let names = disk.list()?;
+    let durable = disk.after_power_loss(KEEPS_NOTHING);
+    for deleted in durable.list()?.iter().filter(|name| !names.contains(name)) {
+        durable.remove(deleted)?;
+    }
+    durable.sync()?;
+    stock_of(&durable)
+}
+
 fn after_power_loss(disk: &MemoryDisk, seed: u64) -> Result<Store> {
     let store = Store::open(Arc::new(disk.after_power_loss(seed)), Workers::inline());
     Ok(store.now_or_never().expect("it cannot wait")?)
@@ -197,6 +209,21 @@ fn after_power_loss(disk: &MemoryDisk, seed: u64) -> Result<Store> {
 /// What the oracle's stores log is not the cluster's, and would confuse a replay.
 fn silence_stores() -> DefaultGuard {
     tracing::subscriber::set_default(NoSubscriber::new())
+}
+
+/// For each shard of a result its keys and its output, or else its pieces.
+pub fn blobs_of(manifest: &Manifest) -> impl Iterator<Item = &Blob> {
+    manifest.parts.iter().flat_map(|part| [&part.keys, &part.output]).chain(&manifest.pieces)
+}
+
+fn read_pieces(pieces: &[Bytes], names: &[String]) -> Result<Vec<Vec<Cell>>> {
+    let mut rows = Vec::new();
+    for batch in pieces.iter().flat_map(|piece| RowBatch::all_in(piece)) {
+        let (_, columns) = batch?.into_table(names)?;
+        let cells = |row| columns.iter().map(|it| Cell::of_stored(it.get(row), it.kind(), false)).collect();
+        rows.extend((0..columns[0].len()).map(cells));
+    }
+    Ok(rows)
 }
 
 fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Vec<Cell>)>> {
@@ -210,4 +237,44 @@ fn read_rows(keys: &[u8], output: &[u8]) -> Result<Vec<(Id, Vec<Cell>)>> {
             .collect()
     };
     Ok(rows.iter().enumerate().map(|(row, index)| (Id::Int(keys[index]), cells(row))).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_protocol::RunId;
+    use rand::SeedableRng;
+    use rand::rngs::SmallRng;
+
+    use super::*;
+    use crate::nights::random_shape;
+
+    /// What the check says of a piece that so many disks have taken, and that the first so many have deleted since.
+    fn check_after(copies: usize, deletions: usize) -> Result<()> {
+        let mut random = SmallRng::seed_from_u64(0);
+        let mut world = World::new(random_shape(&mut random, 4..=4), random);
+        let other = (0..world.disks.len()).find(|&node| world.machine_of(node) != world.machine_of(0));
+        let piece = RunId(1).body().blob(0, 0);
+        for (copy, node) in
+            [0, other.context("there are four machines")?].into_iter().take(copies).enumerate()
+        {
+            world.disks[node] = MemoryDisk::default();
+            let disk = Arc::new(world.disks[node].clone());
+            let change = async {
+                let store = Store::open(disk, Workers::inline()).await?;
+                store.write(store.epoch(), vec![(piece, Bytes::from_static(b"edges"))]).await?;
+                store.sync(store.epoch(), vec![piece]).await?;
+                if copy < deletions { store.delete([piece.object].into()).await } else { Ok(()) }
+            };
+            change.now_or_never().context("it cannot wait")??;
+        }
+        check_snapshots(&world)
+    }
+
+    #[test]
+    fn a_piece_that_has_been_deleted_is_neither_a_copy_nor_short_of_one() {
+        assert!(check_after(2, 0).is_ok());
+        assert!(check_after(1, 0).is_err());
+        assert!(check_after(1, 1).is_ok());
+        assert!(check_after(2, 1).is_err());
+    }
 }

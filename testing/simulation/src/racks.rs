@@ -14,12 +14,13 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, Undo, cut, stop};
 use crate::network::{HostId, NetworkModel};
-use crate::scenario::{final_tally, job_pools, pick};
+use crate::scenario::{final_tally, job_pools};
 use crate::workload::Workload;
-use crate::world::{Shape, Site, World};
+use crate::world::{FAILURE_TIMEOUT, Shape, Site, World};
 
 /// Racks are killed, lose power or are cut off, for up to three minutes and often two at once. Spot machines are taken
 /// away and replaced. No job may fail.
@@ -172,4 +173,17 @@ impl Adversary for RackStorm {
     fn is_finished(&self) -> bool {
         self.faults_left == 0 && self.undos.is_empty()
     }
+}
+
+/// Two machines of four go on without the `lost` ones only if those are a rack, so they are labelled as one.
+pub(crate) fn label_two_of_four(client: &mut Client, lost: &[usize]) -> Result<()> {
+    if (lost.len(), client.world.shape.machines) != (2, 4) {
+        return Ok(());
+    }
+    client.world.sites = (0..4).map(|machine| Site::Rack(lost.contains(&machine).into())).collect();
+    for host in 0..4 {
+        client.world.kill(host);
+        client.world.start(host);
+    }
+    client.wait(FAILURE_TIMEOUT)
 }

@@ -14,10 +14,11 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, stop};
 use crate::network::NetworkModel;
-use crate::scenario::{final_tally, pick};
+use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, Site, World};
 

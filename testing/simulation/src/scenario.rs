@@ -20,6 +20,7 @@ use serde_json::json;
 use tracing::info;
 
 use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, Storm};
 use crate::network::NetworkModel;
@@ -41,6 +42,11 @@ pub fn sparse_storm(seed: u64) -> Result<Tally> {
 /// lost, mended and dissolved while the faults go on.
 pub fn grouped_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| spec, job_pools, Setting::Groups)
+}
+
+/// As [`grouped_storm`], on so many machines that one is a spare.
+pub fn spare_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| spec, job_pools, Setting::Spares)
 }
 
 /// As [`grouped_storm`], with the algorithms and parameters that the standard night does not have.
@@ -69,6 +75,23 @@ pub fn window_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, |spec| Spec { amounts: true, ..spec }, crate::windows::pools, setting)
 }
 
+/// As [`grouped_storm`], with questions about a few accounts.
+pub fn account_storm(seed: u64) -> Result<Tally> {
+    storm_on(seed, |spec| Spec { amounts: true, ..spec }, crate::windows::account_pools, Setting::Groups)
+}
+
+/// Jobs of `rows`, in groups, under restless leaders or on sick disks.
+pub fn row_storm(seed: u64) -> Result<Tally> {
+    let setting = [Setting::Groups, Setting::Restless, Setting::SickDisks][seed as usize % 3];
+    storm_on(seed, |spec| Spec { amounts: true, ..spec }, crate::windows::row_pools, setting)
+}
+
+/// As [`window_storm`] and [`account_storm`], with jobs that drop their isolated vertices.
+pub fn isolation_storm(seed: u64) -> Result<Tally> {
+    let setting = if seed.is_multiple_of(3) { Setting::Restless } else { Setting::Groups };
+    storm_on(seed, |spec| Spec { amounts: true, ..spec }, crate::windows::isolating_pools, setting)
+}
+
 /// As [`grouped_storm`], on a graph that is too large for `leiden` to copy to every node.
 pub fn community_storm(seed: u64) -> Result<Tally> {
     storm_on(seed, with_many_communities, crate::windows::community_pools, Setting::Groups)
@@ -93,6 +116,7 @@ pub fn sick_storm(seed: u64) -> Result<Tally> {
 enum Setting {
     OneGroup,
     Groups,
+    Spares,
     Restless,
     SickDisks,
 }
@@ -108,7 +132,11 @@ fn storm_on(
 ) -> Result<Tally> {
     let in_groups = setting != Setting::OneGroup;
     let random = &mut SmallRng::seed_from_u64(seed);
-    let machines = random.random_range(if in_groups { 2..=8 } else { 2..=5 });
+    let machines = random.random_range(match setting {
+        Setting::OneGroup => 2..=5,
+        Setting::Spares => 28..=32,
+        _ => 2..=8,
+    });
     let shape = Shape {
         machines,
         nodes: machines + random.random_range(0..=2),
@@ -150,8 +178,13 @@ fn storm_on(
         let checkpoint_every = pick(random, [None, Some(1), Some(2), Some(5)]);
         let sharing = random.random_ratio(4, 5);
         let cancel = random.random_ratio(1, 4);
-        let groups =
-            if in_groups { NonZeroU32::new(pick(random, [0, 1, 2, 2, 2, 3, 3, 4, 100])) } else { None };
+        let groups = if setting == Setting::Spares {
+            NonZeroU32::new(pick(random, [0, 1, 1, 2]))
+        } else if in_groups {
+            NonZeroU32::new(pick(random, [0, 1, 2, 2, 2, 3, 3, 4, 100]))
+        } else {
+            None
+        };
         if shape.is_restless && sharing && random.random_ratio(1, 3) {
             let endless = json!({"name": ENDLESS, "algorithm": "pagerank", "iterations": 1u64 << 40});
             jobs.insert(0, serde_json::from_value(endless)?);
@@ -198,6 +231,12 @@ pub fn crash_during_aggregate(crash: Crash) -> Result<Option<Tally>> {
     let values = serde_json::Value::from_iter((1..=8).map(value));
     let job = json!({"name": "around", "algorithm": "aggregate", "values": values});
     crash_during(&[serde_json::from_value(job)?], crash, None, false)
+}
+
+/// As [`crash_during_commits`], with a job of `rows`, whose result goes through a scratch file.
+pub fn crash_during_rows(crash: Crash) -> Result<Option<Tally>> {
+    let job = serde_json::from_value(crate::windows::features())?;
+    crash_on(|spec| Spec { amounts: true, ..spec }, true, &[job], crash, None, false)
 }
 
 /// As [`crash_during_commits`], with jobs that a restless leader may split, so that pieces and their sums are committed.
@@ -405,10 +444,6 @@ fn with_those_used(mut batch: Vec<Job>, pools: &Pools) -> Vec<Job> {
             None => return batch,
         }
     }
-}
-
-pub(crate) fn pick<T: Copy, const N: usize>(random: &mut SmallRng, choices: [T; N]) -> T {
-    choices[random.random_range(0..N)]
 }
 
 pub(crate) fn final_tally(client: Client) -> Tally {

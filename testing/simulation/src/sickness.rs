@@ -15,16 +15,15 @@ use phantom_generate::{Model, Spec};
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
 use phantom_storage::{Disk, MemoryDisk, Store};
-use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 use tracing::info;
 
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::{Adversary, Storm};
-use crate::network::{HostId, NetworkModel};
-use crate::scenario::pick;
+use crate::network::HostId;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -221,15 +220,7 @@ fn begin(
     course: Course,
     random: &mut SmallRng,
 ) -> Result<(Workload, Rc<Cell<Course>>)> {
-    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape = Shape {
-        machines: nodes,
-        nodes,
-        coordinators: 1,
-        routing: Routing::Auto,
-        network_model,
-        is_restless: false,
-    };
+    let shape = Shape::plain(nodes, 2);
     let course = Rc::new(Cell::new(course));
     let adversary =
         SickDisks { sickness, nodes: sick, course: course.clone(), since: None, late_disks: Vec::new() };

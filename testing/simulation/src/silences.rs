@@ -8,14 +8,13 @@ use anyhow::{Result, ensure};
 use phantom_api::{ProcessState, Service};
 use phantom_coordinator::Coordinator;
 use phantom_generate::{Model, Spec};
-use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::client::Client;
 use crate::faults::Adversary;
-use crate::network::{HostId, NetworkModel};
+use crate::network::HostId;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -52,19 +51,7 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     let nodes = random.random_range(4..=6);
     let node = random.random_range(0..nodes);
     // With such round trips a small graph takes minutes.
-    let network_model = NetworkModel {
-        latency: if is_in_load { 800 } else { 240 },
-        delay_probability: 0.0,
-        replay_probability: 0.0,
-    };
-    let shape = Shape {
-        machines: nodes,
-        nodes,
-        coordinators: 1,
-        routing: Routing::Auto,
-        network_model,
-        is_restless: false,
-    };
+    let shape = Shape::plain(nodes, if is_in_load { 800 } else { 240 });
     let begins_at = Rc::new(Cell::new(None));
     let adversary = Silencer { silence, node, begins_at: begins_at.clone(), lasting, is_silent: false };
     let iterations = if is_in_load { 3 } else { 450 };

@@ -5,14 +5,13 @@ use std::time::Duration;
 
 use anyhow::Result;
 use phantom_generate::{Model, Spec};
-use phantom_transport::Routing;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use serde_json::json;
 
 use crate::client::Client;
 use crate::faults::Adversary;
-use crate::network::{HostId, NetworkModel};
+use crate::network::HostId;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -36,15 +35,7 @@ pub enum Ailment {
 /// Loads a graph and runs jobs while these nodes ail and after they have recovered, and checks every promise. Returns
 /// each change in the list of nodes that count as slow.
 pub fn slow_nodes_during(ailment: Ailment, nodes: Range<HostId>, seed: u64) -> Result<Vec<Vec<String>>> {
-    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape = Shape {
-        machines: NODES,
-        nodes: NODES,
-        coordinators: 1,
-        routing: Routing::Auto,
-        network_model,
-        is_restless: false,
-    };
+    let shape = Shape::plain(NODES, 2);
     let world = World::new(shape, SmallRng::seed_from_u64(seed));
     let adversary = Slowness { ailment, nodes, stopped_at: Duration::ZERO, is_over: false };
     let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];

@@ -6,14 +6,12 @@ use std::time::Duration;
 
 use anyhow::Result;
 use phantom_generate::{Model, Spec};
-use phantom_transport::Routing;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::client::Client;
 use crate::faults::Adversary;
-use crate::network::NetworkModel;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -24,15 +22,7 @@ const RAMP_UP: Duration = Duration::from_secs(60);
 
 /// Runs jobs while every process stalls again and again, and returns how many epochs that ended.
 pub fn setbacks_when_starved(seed: u64) -> Result<u64> {
-    let network_model = NetworkModel { latency: 2, delay_probability: 0.0, replay_probability: 0.0 };
-    let shape = Shape {
-        machines: 6,
-        nodes: 6,
-        coordinators: 1,
-        routing: Routing::Auto,
-        network_model,
-        is_restless: false,
-    };
+    let shape = Shape::plain(6, 2);
     let world = World::new(shape, SmallRng::seed_from_u64(seed));
     let starvation = Starvation { turns_end: vec![Duration::ZERO; world.hosts().len()], is_over: false };
     let job = [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": 6}))?];

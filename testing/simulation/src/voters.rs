@@ -13,20 +13,8 @@ use crate::client::Client;
 use crate::history::{
     begin_to_submit, check_that_it_waits, go_back, names_of_jobs, submission, submit, with_a_result,
 };
-use crate::world::{FAILURE_TIMEOUT, Site};
-
-/// Two machines of four go on without the `lost` ones only if those are a rack, so they are labelled as one.
-pub(crate) fn label_two_of_four(client: &mut Client, lost: &[usize]) -> Result<()> {
-    if (lost.len(), client.world.shape.machines) != (2, 4) {
-        return Ok(());
-    }
-    client.world.sites = (0..4).map(|machine| Site::Rack(lost.contains(&machine).into())).collect();
-    for host in 0..4 {
-        client.world.kill(host);
-        client.world.start(host);
-    }
-    client.wait(FAILURE_TIMEOUT)
-}
+use crate::racks::label_two_of_four;
+use crate::world::FAILURE_TIMEOUT;
 
 /// Has the store forget a batch that up to half of the machines were down for. After a power cut those boot long before the others.
 /// Returns the jobs that are there in the end.

@@ -41,8 +41,10 @@ macro_rules! call {
 }
 
 mod errands;
+mod questions;
 
 pub use errands::Errands;
+pub use questions::question_storm;
 
 pub struct Workload {
     pub client: Client,
@@ -106,11 +108,17 @@ impl Workload {
         }
     }
 
-    /// Goes on to another snapshot, whose load must find this `graph`. The caller removes the last one.
-    pub fn load_next(&mut self, request: LoadRequest, graph: Graph) {
-        self.graph = request.name.clone();
+    /// Goes on to another snapshot, whose load must find this `graph`. The caller removes the last one, whose graph it returns.
+    pub fn load_next(&mut self, request: LoadRequest, graph: Graph) -> Graph {
+        let name = request.name.clone();
         self.loading = Some((LoadRequest { key: self.key(), ..request }, vertices_and_edges(&graph)));
-        self.oracle.go_on_with(graph);
+        self.turn_to(name, graph)
+    }
+
+    /// The same for a snapshot that has been loaded.
+    pub fn turn_to(&mut self, name: String, graph: Graph) -> Graph {
+        self.graph = name;
+        self.oracle.go_on_with(graph)
     }
 
     /// Every try must succeed, since the later ones are answered from the first one's receipt.
@@ -118,7 +126,7 @@ impl Workload {
         let command = self.command();
         let remove = |service: Coordinator| {
             let (service, name) = (Arc::new(service).for_command(command.clone()), name.clone());
-            async move { service.remove_graph(&name, None).await }
+            async move { service.remove_graph((&name).into(), None).await }
         };
         self.client.call(remove)?.with_context(|| format!("removing {name}"))
     }
@@ -151,7 +159,7 @@ impl Workload {
                 self.client
                     .world
                     .tally
-                    .add("nights that carried rows over", (graph.reused.input_bytes > 0).into());
+                    .add("nights that inherited segments", (graph.reused.input_bytes > 0).into());
                 self.loading = None;
                 self.loaded_at = self.client.world.now();
             }
@@ -431,8 +439,7 @@ impl Workload {
     /// Checks a result, if all its parts can be fetched now.
     fn download(&mut self, id: JobId, manifest: &api::Manifest) -> Result<bool> {
         let fetch = |blob| self.client.fetch(blob);
-        let parts = manifest.parts.iter().map(|part| Some([fetch(&part.keys)?, fetch(&part.output)?]));
-        let Some(parts) = parts.collect() else { return Ok(false) };
+        let Some(parts) = crate::oracle::blobs_of(manifest).map(fetch).collect() else { return Ok(false) };
         let job = &self.jobs[&id].0;
         self.oracle.check_result(id, job, manifest, parts).with_context(|| format!("{job:?}"))?;
         Ok(true)

@@ -46,6 +46,20 @@ pub struct Shape {
     pub is_restless: bool,
 }
 
+impl Shape {
+    /// A machine for each node, one calm leader, and a network of this `latency` that neither holds up nor repeats anything.
+    pub fn plain(nodes: usize, latency: u64) -> Self {
+        Self {
+            machines: nodes,
+            nodes,
+            coordinators: 1,
+            routing: Routing::Auto,
+            network_model: NetworkModel { latency, delay_probability: 0.0, replay_probability: 0.0 },
+            is_restless: false,
+        }
+    }
+}
+
 /// What a machine fails together with.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Site {
@@ -310,6 +324,7 @@ impl World {
             // Faults are timed from the start, and would be spent on a cluster that only waits.
             founding_wait: Duration::ZERO,
             abandoned_term: 0,
+            load_roots: Vec::new(),
             is_restless: self.shape.is_restless,
             checks_invariants: true,
             seed,

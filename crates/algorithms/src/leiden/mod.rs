@@ -4,18 +4,24 @@
 //! communities, [refines](moves::refine) each community into connected parts, and contracts those to the blocks of the next
 //! level. When no two blocks merge, they are the communities, so every community is connected.
 //!
+//! A job with a `start` begins every search from the connected pieces of its groups, and its communities inherit their [`labels`].
+//!
 //! Weights are whole numbers, and every order and tie is drawn from keys and the seed. The answer is therefore the same on
 //! any layout, and after any resume.
 
+mod labels;
 mod moves;
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Coarsening, Graph, Key, Level, Merge, Min, Multilevel, Name, Output, Result, Sum};
-use phantom_format::jobs::Wanted;
+use phantom_engine::{
+    Address, Coarsening, Field, Graph, Key, Level, Merge, Min, Multilevel, Name, Output, Result, Sum,
+};
+use phantom_format::jobs::{Measure, Purpose, Wanted};
 use serde::Deserialize;
 
+use self::labels::{Communities, Start};
 use self::moves::{Draw, Objective};
-use crate::algorithm::Algorithm;
+use crate::algorithm::{Algorithm, Thinning};
 
 /// A search ends after this many iterations, or at one that raises modularity by less than its [`least_gain`].
 const MOST_ITERATIONS: u64 = 64;
@@ -68,12 +74,17 @@ fn excess(resolution: f64, Progress { searches, mergers, iterations, .. }: Progr
     steps.get(iterations as usize).map_or(0.0, |step| step * resolution.max(1.0))
 }
 
+/// A further search would give many vertices other labels. So there is none if the pieces of a `start` already had this share of the
+/// modularity that the first search has found.
+const GOOD_START: f64 = 0.75;
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Leiden {
     resolution: Option<f64>,
     seed: Option<u64>,
     weight: Option<String>,
+    start: Option<String>,
 }
 
 /// How far the job has come.
@@ -91,8 +102,20 @@ struct Progress {
 }
 
 impl Algorithm for Leiden {
+    const THINNING: Thinning = Thinning::Blocks;
+
     fn columns(&self) -> &'static [&'static str] {
-        &["community"]
+        &["community", "label"]
+    }
+
+    fn measures(&self) -> Vec<Measure> {
+        let measure = |text: &String| Measure {
+            text: text.clone(),
+            is_of_edges: false,
+            purpose: Purpose::Label,
+            rows: None,
+        };
+        self.start.iter().map(measure).collect()
     }
 
     fn edge_values(&self, has_edge_filter: bool) -> Option<Wanted> {
@@ -101,24 +124,62 @@ impl Algorithm for Leiden {
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
         let vertices = graph.vertices();
-        let mut hierarchy = graph.hierarchy(self.weight.is_some() || graph.has_edge_values());
-        let resolution = self.resolution.unwrap_or(1.0);
+        let start = self.start.as_ref().map(|_| Start(graph.readings(0)));
+        let leader = self.search(graph, start.as_ref()).await?;
+        let [of_leader, smallest] = [graph.field(), graph.field()];
+        graph.vertex_map(&vertices, |v| of_leader.set(v, Min::NOTHING));
+        graph.send_to(&vertices, |v| (leader.get(v), Min(v.key())), &of_leader).await?;
+        graph.read(&vertices, |v| leader.get(v), &of_leader, &smallest).await?;
+        drop(of_leader);
+        let label =
+            labels::label(graph, Communities { leader: &leader, smallest: &smallest }, start.as_ref())
+                .await?;
+        Ok(graph.output(&vertices, |v| (Key(smallest.get(v).0), label.get(v))))
+    }
 
-        let leader = graph.field();
-        let best = graph.field();
-        let start = Progress { searches: 0, mergers: 0, iterations: 0, latest: f64::MIN, highest: f64::MIN };
-        let mut progress = graph.start_loop(start)?;
+    fn check(&self, _: bool) -> Result<(), String> {
+        match self.resolution {
+            Some(resolution) if resolution < 0.0 => Err("resolution must be 0 or more".into()),
+            _ => Ok(()),
+        }
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        300.0
+    }
+}
+
+impl Leiden {
+    /// Gives each vertex the leader of its community.
+    async fn search(&self, graph: &mut Graph, start: Option<&Start>) -> Result<Field<Address>> {
+        let vertices = graph.vertices();
+        let resolution = self.resolution.unwrap_or(1.0);
+        let seed = Draw::new(self.seed.unwrap_or(0));
+        let pieces = start.map(|_| graph.field());
+        if let Some((start, pieces)) = start.zip(pieces.as_ref()) {
+            start.find_groups(graph, pieces).await?;
+        }
+        let mut hierarchy = graph.hierarchy(self.weight.is_some() || graph.has_edge_values());
+        let mut at_start = f64::MIN;
+        if let Some(pieces) = &pieces {
+            // If no block leaves its group and any link is worth joining, the last level's blocks are the pieces.
+            let splitting = Iteration { resolution: 0.0, draw: seed, is_weighted: false, moves: false };
+            let [score, [Sum(volume), _], _] = graph.multilevel(&mut hierarchy, &splitting, pieces).await?;
+            at_start = Objective { resolution, ..splitting.objective(volume) }.modularity(score);
+        }
+
+        let [leader, best] = [graph.field(), graph.field()];
+        let first = Progress { searches: 0, mergers: 0, iterations: 0, latest: f64::MIN, highest: f64::MIN };
+        let mut progress = graph.start_loop(first)?;
         loop {
             if progress.iterations == 0 {
-                let is_merging = progress.mergers > 0;
-                graph.vertex_map(&vertices, |v| {
-                    leader.set(v, if is_merging { best.get(v) } else { v.address() })
-                });
+                let from = if progress.mergers > 0 { Some(&best) } else { pieces.as_ref() };
+                graph.vertex_map(&vertices, |v| leader.set(v, from.map_or(v.address(), |it| it.get(v))));
             }
-            let draw = Draw::new(self.seed.unwrap_or(0)).then(progress.searches).then(progress.iterations);
+            let draw = seed.then(progress.searches).then(progress.iterations);
             let excess = excess(resolution, *progress);
-            let iteration =
-                Iteration { resolution: resolution + excess, draw, is_weighted: self.weight.is_some() };
+            let is_weighted = self.weight.is_some();
+            let iteration = Iteration { resolution: resolution + excess, draw, is_weighted, moves: true };
             let [score, [Sum(volume), Sum(ends)], [_, Sum(squares)]] =
                 graph.multilevel(&mut hierarchy, &iteration, &leader).await?;
             let modularity = Objective { resolution, ..iteration.objective(volume) }.modularity(score);
@@ -133,34 +194,16 @@ impl Algorithm for Leiden {
                 let searched = progress.searches + 1;
                 let is_merging = progress.mergers > 0 || searched >= searches(ends, squares, score);
                 let mergers = progress.mergers + u64::from(is_merging);
-                if is_merging && searched == 1 || mergers > MERGING_SHARES.len() as u64 {
-                    break;
+                let is_enough = is_merging || at_start >= modularity - (1.0 - GOOD_START) * modularity.abs();
+                if is_enough && searched == 1 || mergers > MERGING_SHARES.len() as u64 {
+                    return Ok(best);
                 }
-                *progress = Progress { searches: searched, mergers, highest: progress.highest, ..start };
+                *progress = Progress { searches: searched, mergers, highest: progress.highest, ..first };
             } else if excess == 0.0 {
                 progress.latest = modularity;
             }
             graph.next_round(&progress)?;
         }
-
-        drop(hierarchy);
-        let smallest = graph.field();
-        let label = graph.field();
-        graph.vertex_map(&vertices, |v| smallest.set(v, Min::NOTHING));
-        graph.send_to(&vertices, |v| (best.get(v), Min(v.key())), &smallest).await?;
-        graph.read(&vertices, |v| best.get(v), &smallest, &label).await?;
-        Ok(graph.output(&vertices, |v| Key(label.get(v).0)))
-    }
-
-    fn check(&self, _: bool) -> Result<(), String> {
-        match self.resolution {
-            Some(resolution) if resolution < 0.0 => Err("resolution must be 0 or more".into()),
-            _ => Ok(()),
-        }
-    }
-
-    fn sweeps(&self, _: usize) -> f64 {
-        300.0
     }
 }
 
@@ -199,6 +242,8 @@ struct Iteration {
     resolution: f64,
     draw: Draw,
     is_weighted: bool,
+    /// Whether blocks may change their communities.
+    moves: bool,
 }
 
 impl Iteration {
@@ -229,11 +274,14 @@ impl Multilevel for Iteration {
         loop {
             let level = latest.as_ref().unwrap_or(first);
             draw = draw.then(1);
-            // A small level is only copied to every node, where its blocks can take turns.
-            let parts = if level.is_small() && !level.is_replicated() {
+            // A small level is only gathered, and then its blocks take more turns.
+            let parts = if level.is_small() && !level.is_always_whole() {
                 Some(coarsening.map(level.blocks(), |index| level.name(index)))
             } else {
-                communities = moves::improve(coarsening, level, communities, objective, draw.then(2)).await?;
+                communities = match self.moves {
+                    true => moves::improve(coarsening, level, communities, objective, draw.then(2)).await?,
+                    false => coarsening.share(level, move |index| communities[index]).await?,
+                };
                 moves::refine(coarsening, level, &communities, objective, draw).await?
             };
             let Some(parts) = parts else {
@@ -242,7 +290,9 @@ impl Multilevel for Iteration {
             };
             // A block without links is a whole community, and is left out of the next level.
             score = score.merge(objective.score(coarsening, level, |index| level.degree(index) == 0).await?);
-            let (next, groups) = coarsening.contract(level, parts, communities).await?;
+            let Some((next, groups)) = coarsening.contract(level, parts, communities).await? else {
+                return Ok(Merge::NOTHING);
+            };
             latest = Some(next);
             communities = groups;
         }

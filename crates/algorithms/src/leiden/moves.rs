@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use bytemuck::{Pod, Zeroable};
 use phantom_engine::{Appeal, Chooser, Coarsening, Level, Name, Outbox, Result, Sum};
 
-/// How many turns the blocks of a level share. On a replicated one a turn takes no barrier.
+/// How many turns the blocks of a level share. On one that is always whole a turn takes no barrier.
 const TURNS: usize = 8;
-const REPLICATED_TURNS: usize = 128;
+const TURNS_WITHOUT_BARRIERS: usize = 128;
 
 /// Blocks that move together can undo each other's gains for ever, so a phase has at most so many sweeps.
 const MOST_SWEEPS: u64 = 32;
 
-/// A phase ends with a sweep that raises modularity by less than this. On a replicated level sweeps cost little, and it goes on longer.
+/// A phase ends with a sweep that raises modularity by less than this. On a level that is always whole it goes on longer.
 const SETTLED: f64 = 1e-4;
 
 /// A seed from which orders are drawn.
@@ -123,10 +123,11 @@ fn turns(
     is_chosen: impl Fn(usize) -> bool + Sync,
 ) -> Vec<Vec<u32>> {
     let takes_part = |&index: &usize| level.degree(index) > 0 && is_chosen(index);
-    if level.is_replicated() {
+    if level.is_always_whole() {
         let mut order = Vec::from_iter((0..level.blocks()).filter(takes_part).map(|index| index as u32));
         order.sort_by_cached_key(|&index| draw.place(level.key(index as usize)));
-        let mut turns = Vec::from_iter(order.chunks(order.len() / REPLICATED_TURNS + 1).map(<[u32]>::to_vec));
+        let mut turns =
+            Vec::from_iter(order.chunks(order.len() / TURNS_WITHOUT_BARRIERS + 1).map(<[u32]>::to_vec));
         turns.iter_mut().for_each(|turn| turn.sort_unstable());
         return turns;
     }
@@ -244,7 +245,8 @@ pub(super) async fn improve(
             moves.into_iter().chain(others).for_each(|(place, to)| phase.communities[place as usize] = to);
         }
         let [Sum(moved), Sum(rise)] = coarsening.merge(level, [movers.len() as u64, rise].map(Sum)).await?;
-        if rise as f64 * f64::from(RISE_UNIT) < if level.is_replicated() { SETTLED / 100.0 } else { SETTLED }
+        if rise as f64 * f64::from(RISE_UNIT)
+            < if level.is_always_whole() { SETTLED / 100.0 } else { SETTLED }
         {
             break;
         }

@@ -13,7 +13,7 @@ pub struct Lengths<'a> {
 
 impl Sequel for Lengths<'_> {
     async fn run(&self, relay: &mut Relay<'_>, found: &Found<'_>) -> Result<()> {
-        let Setting { order, length, .. } = &**found.searcher;
+        let Setting { order, length, max_length, .. } = &**found.searcher;
         // A pivot is told the lengths of its own cycles, and `u8::MAX` for any other.
         let join = |v: Vertex,
                     Meeting { forth, back, rows_back, total }: Meeting,
@@ -35,10 +35,14 @@ impl Sequel for Lengths<'_> {
                 }
             }
         };
-        let hear = |v: Vertex, told: u8| {
-            length.update(v, |known| known.min(told));
+        let hear = |v: Vertex, told: &[u8]| {
+            length.update(v, |known| told.iter().copied().fold(known, u8::min));
             self.closing.inspect(|closing| closing.insert(v));
         };
-        found.meet(relay, join, hear).await
+        for rows in 1..*max_length {
+            let told = found.meet(relay, rows, join).await?;
+            relay.for_each(&told, hear);
+        }
+        Ok(())
     }
 }

@@ -14,10 +14,12 @@ mod labels;
 mod lengths;
 mod members;
 mod one_path;
+mod retraced;
 mod search;
 
-use phantom_engine::{Error, Graph, Key, Merge, Min, Output, Result, Sum, Vertex, Vertices};
-use phantom_format::columns::Kind;
+use phantom_engine::{
+    Address, Error, Graph, Key, Merge, Min, Output, Result, Sum, Vertex, VertexSet, Vertices,
+};
 
 use self::labels::Order;
 use self::lengths::Lengths;
@@ -25,6 +27,8 @@ use self::members::Members;
 use self::one_path::OnePath;
 use self::search::{Batch, Searcher, Sequel, Setting};
 use crate::batches::Batches;
+use crate::membership::Membership;
+use crate::spread::Spread;
 
 /// About how many pivots the first batch has. Nothing is known yet of what they cost, and they are the greatest hubs.
 const FIRST_BATCH: u64 = 8;
@@ -39,11 +43,13 @@ pub struct Question {
     pub window: Option<u64>,
     pub members: bool,
     pub paths: bool,
+    pub via: bool,
 }
 
 pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     let vertices = graph.vertices();
     let sources = graph.sources();
+    let via = if question.via { Some(take_second(graph, &sources)?) } else { None };
     let Sum(ends) = graph.reduce(&vertices, |v| Sum(degree(v))).await?;
     let count = graph.count(&sources).await?;
     if question.paths && count > 1 {
@@ -52,12 +58,9 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     let pivots = graph.filter(&vertices, |v| sources.contains(v) || degree(v).saturating_mul(count) > ends);
     let Min(first_other) = graph.reduce(&vertices, |v| Min(v.address()).only_if(!pivots.contains(v))).await?;
     if question.window.is_some_and(|window| window > 0) && graph.has_spelled_dates().await? {
-        let reason = "its times are integers that spell dates, so `window` cannot measure them: 20260228 and 20260301 are 73 \
-                      apart; load that column with --type COLUMN=date or timestamp";
-        return Err(Error::Failed(reason.into()));
+        return Err(Error::Failed(phantom_format::columns::time::SPELLED_DATES.into()));
     }
-    let unit = if graph.time_kind() == Kind::Timestamp { 1_000_000 } else { 1 };
-    let window = question.window.map(|window| window.saturating_mul(unit));
+    let window = question.window.map(|window| Spread::span_of(window, graph.time_kind()));
     let slices = graph.slices(window).await?;
     let setting = Setting {
         order: Order { ties: question.ties || !question.has_time, window: window.unwrap_or(u64::MAX) },
@@ -80,7 +83,7 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     }
     let found = graph.filter(&sources, |v| setting.length.get(v) <= question.max_length);
     if question.paths {
-        let path = OnePath { on_path: graph.set(), steps: graph.field() };
+        let path = OnePath { via, on_path: graph.set(), steps: graph.field() };
         for slice in &slices {
             searcher = searcher.moved_to(graph, slice);
             search_from(graph, &searcher, &found, &path, |_| 1.0).await?;
@@ -97,12 +100,26 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     if !question.members {
         return Ok(graph.output(&found, |v| u32::from(setting.length.get(v))));
     }
-    let members = Members { found: graph.set(), least: graph.field(), retracing: graph.set() };
+    let members = Members { found: Membership::new(graph), retracing: graph.set() };
     for (number, slice) in (slices.len()..).zip(slices.iter().rev()) {
         searcher = searcher.moved_to(graph, slice);
         search_from(graph, &searcher, &closing, &members, whole(number)).await?;
     }
-    Ok(graph.output(&members.found, |v| u32::from(members.least.get(v))))
+    Ok(members.found.output(graph))
+}
+
+/// Takes the second of the job's two sources out of their set. There is none in a rehearsal, or if the job has skipped both.
+fn take_second(graph: &mut Graph, sources: &VertexSet) -> Result<Address> {
+    match graph.listed_sources().as_deref() {
+        Some(&[_, second]) => {
+            graph.lend(second, |v| sources.remove(v));
+            Ok(second)
+        }
+        Some([]) => Ok(Address(u64::MAX)),
+        _ => Err(Error::Failed(
+            "`via` needs two `sources` in the job's graph: the cycle's own, and one that it passes".into(),
+        )),
+    }
 }
 
 fn degree(v: Vertex) -> u64 {

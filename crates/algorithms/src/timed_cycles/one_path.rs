@@ -1,13 +1,17 @@
 //! One of the shortest cycles of the only pivot. At each vertex it takes the earliest row from which the pivot can still be reached
 //! in time, and of those the one to the smallest id.
+//!
+//! If the cycle must pass a vertex, then until it has, only those ways back to the pivot count that lead through that.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_engine::{Courier, Field, Merge, Relay, Result, Vertex, VertexSet};
+use phantom_engine::{Address, Courier, Field, Merge, Or, Piles, Relay, Result, Vertex, VertexSet};
 
 use super::labels::{Label, Tag};
 use super::search::{BACK, FORTH, Found, Sequel};
 
 pub struct OnePath {
+    /// The vertex that it must pass.
+    pub via: Option<Address>,
     pub on_path: VertexSet,
     /// The row by which the cycle comes to each of its vertices.
     pub steps: Field<Step>,
@@ -34,7 +38,7 @@ impl Merge for Step {
 
 impl Sequel for OnePath {
     async fn run(&self, relay: &mut Relay<'_>, found: &Found<'_>) -> Result<()> {
-        let Found { searcher, pivots, levels } = found;
+        let Found { searcher, pivots, levels, .. } = found;
         let order = searcher.order;
         let start = |v: Vertex, courier: &mut Courier<Label>| {
             courier.send(v.address(), Label { tag: Tag::new(v.address(), 0), origin: 0, time: 0 });
@@ -47,6 +51,10 @@ impl Sequel for OnePath {
         };
         let mut last = relay.reduce(&offers, start).await?;
         let mut origin = None;
+        let mut ways_via = match self.via.filter(|_| last != Step::NOTHING) {
+            Some(via) => Some(ways_back_through(via, last.length as usize, relay, found).await?),
+            None => None,
+        };
         for left in (0..last.length as usize).rev().take_while(move |_| last != Step::NOTHING) {
             let offer = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
                 let rows = searcher.timelines[FORTH].of(v).iter().take_while(|_| v.key() == last.payee);
@@ -63,8 +71,11 @@ impl Sequel for OnePath {
             };
             offers = relay.pass_on(&offers, offer).await?;
             let best = |v: Vertex, labels: &[Label]| {
+                let ways_via = ways_via.as_ref().filter(|_| Some(v.address()) != self.via);
                 let leads_back = |&label: &&Label| match left.checked_sub(1) {
-                    Some(level) => order.closes_at_pivot(levels[BACK][level].of(v), label),
+                    Some(level) => {
+                        order.closes_at_pivot(ways_via.unwrap_or(&levels[BACK])[level].of(v), label)
+                    }
                     None => v.address() == label.tag.pivot(),
                 };
                 let step =
@@ -73,13 +84,49 @@ impl Sequel for OnePath {
             };
             last = relay.reduce(&offers, best).await?;
             origin = origin.or(Some(last.time));
-            relay.for_each(&offers, |v, _| {
-                if last != Step::NOTHING && v.key() == last.payee {
+            let take_step = |v: Vertex, _: &[Label]| {
+                let is_taken = last != Step::NOTHING && v.key() == last.payee;
+                if is_taken {
                     self.on_path.insert(v);
                     self.steps.set(v, last);
                 }
-            });
+                Or(u8::from(is_taken && Some(v.address()) == self.via))
+            };
+            if relay.reduce(&offers, take_step).await? == Or(1) {
+                ways_via = None;
+            }
         }
         Ok(())
     }
+}
+
+/// As the levels of the search back, for the paths that pass `via` on their way to the pivot, and that are part of a cycle of this `length`.
+async fn ways_back_through(
+    via: Address,
+    length: usize,
+    relay: &mut Relay<'_>,
+    found: &Found<'_>,
+) -> Result<Vec<Piles<Label>>> {
+    let Found { searcher, pivots, levels, .. } = found;
+    let order = searcher.order;
+    let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
+        let is_in_time = |label: &Label, time| time <= order.deadline(label.origin);
+        searcher.extend(searcher.timelines[BACK].of(v), labels, is_in_time, courier);
+    };
+    // No path of one row passes anything.
+    let mut ways = vec![relay.send_from::<Label>(pivots, |_, _| {}).await?];
+    for rows in 2..length {
+        let shorter = &ways[rows - 2];
+        // Whoever has such a path has one in the plain level too, or there would be a shorter cycle.
+        let send = |v: Vertex, plain: &[Label], courier: &mut Courier<Label>| {
+            go_on(v, if v.address() == via { plain } else { shorter.of(v) }, courier);
+        };
+        let mut next = relay.pass_on(&levels[BACK][rows - 2], send).await?;
+        let forth = &levels[FORTH][length - rows - 1];
+        relay.sift(&mut next, |v, labels| {
+            searcher.admit(v, labels, |it| order.closes_at_pivot(forth.of(v), it))
+        });
+        ways.push(next);
+    }
+    Ok(ways)
 }

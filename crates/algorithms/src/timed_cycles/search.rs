@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 
+use bytemuck::Pod;
 use phantom_engine::{
     Address, Courier, Field, Graph, Max, Piles, Relay, Relayed, Result, Slice, TimedRow, Timeline, Vertex,
     Vertices,
@@ -58,12 +59,12 @@ impl<'a> Searcher<'a> {
 
     /// Sends a label along each of some rows, for as long as they are in time.
     #[inline]
-    fn send(
+    pub fn send(
         &self,
         rows: &[TimedRow],
         label: Label,
         is_in_time: impl Fn(i64) -> bool,
-        courier: &mut Courier<Label>,
+        mut deliver: impl FnMut(Address, Label),
     ) {
         // Only the first row to a neighbour matters, and one pair may have millions.
         let mut served = [label.tag.pivot(); 16];
@@ -72,7 +73,7 @@ impl<'a> Searcher<'a> {
             // Any other row is sure to lead to a pivot that is no later.
             let may_enter = row.to > label.tag.pivot() || row.to >= self.first_other;
             if may_enter && std::mem::replace(&mut served[place], row.to) != row.to {
-                courier.send(row.to, Label { time: row.time, ..label });
+                deliver(row.to, Label { time: row.time, ..label });
             }
         }
     }
@@ -95,7 +96,7 @@ impl<'a> Searcher<'a> {
                 let later;
                 (earlier, later) =
                     earlier.split_at(earlier.partition_point(|it| !self.order.follows(label.time, it.time)));
-                self.send(later, *label, |time| is_in_time(label, time), courier);
+                self.send(later, *label, |time| is_in_time(label, time), |to, it| courier.send(to, it));
             }
         }
     }
@@ -103,22 +104,40 @@ impl<'a> Searcher<'a> {
     /// Keeps the best of the labels that have come to a vertex which their pivots' searches may enter.
     #[inline]
     pub fn admit(&self, v: Vertex, labels: &mut [Label], is_wanted: impl Fn(&Label) -> bool) -> usize {
-        if !self.vertices.contains(v) {
-            return 0;
+        let first_barred = self.first_barred(v);
+        keep_best(labels, |label| label.tag.pivot() < first_barred && is_wanted(label))
+    }
+
+    /// The first pivot whose search may not enter a vertex.
+    #[inline]
+    pub fn first_barred(&self, v: Vertex) -> Address {
+        match (self.vertices.contains(v), self.pivots.contains(v)) {
+            (false, _) => Address(0),
+            (true, true) => v.address(),
+            (true, false) => Address(u64::MAX),
         }
-        let own = if self.pivots.contains(v) { v.address() } else { Address(u64::MAX) };
-        keep_best(labels, |label| label.tag.pivot() < own && is_wanted(label))
     }
 
     /// Takes some stairs past a source, where a cycle's last row meets its first. So the time steps back, by at most the window.
     #[inline]
-    pub fn turn(&self, rows: &[TimedRow], stairs: &[Label], tag: Tag, courier: &mut Courier<Label>) {
+    pub fn turn(
+        &self,
+        rows: &[TimedRow],
+        stairs: &[Label],
+        tag: Tag,
+        mut deliver: impl FnMut(Address, Label),
+    ) {
         let mut earlier = rows;
         for label in stairs.iter().rev() {
             let later;
             (earlier, later) =
                 earlier.split_at(earlier.partition_point(|it| self.order.deadline(it.time) < label.time));
-            self.send(later, Label { tag, ..*label }, |time| self.order.follows(time, label.origin), courier);
+            self.send(
+                later,
+                Label { tag, ..*label },
+                |time| self.order.follows(time, label.origin),
+                &mut deliver,
+            );
         }
     }
 
@@ -164,7 +183,7 @@ impl<'a> Searcher<'a> {
     ) -> Result<Vec<(usize, Piles<Label>)>> {
         let turn = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
             for stairs in all_stairs(labels).filter(|_| self.length.get(v) > 0) {
-                self.turn(timeline.of(v), stairs, stairs[0].tag, courier);
+                self.turn(timeline.of(v), stairs, stairs[0].tag, |to, it| courier.send(to, it));
             }
         };
         let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
@@ -179,8 +198,8 @@ impl<'a> Searcher<'a> {
         for before in 1..levels.len() {
             for rows in before + 1..=levels.len() {
                 let mut next = match turned.last().filter(|_| rows > before + 1) {
-                    None => relay.pass_on(&levels[before - 1], turn).await?,
-                    Some((_, last)) => relay.pass_on(last, go_on).await?,
+                    None => relay.pass_on_along(Some(timeline), &levels[before - 1], turn).await?,
+                    Some((_, last)) => relay.pass_on_along(Some(timeline), last, go_on).await?,
                 };
                 relay.sift(&mut next, |v, labels| self.admit(v, labels, |_| true));
                 turned.push((rows, next));
@@ -201,7 +220,12 @@ impl<'a> Searcher<'a> {
         let start = |v: Vertex, courier: &mut Courier<Label>| {
             let tag = Tag::new(v.address(), self.length.get(v));
             for rows in timeline.of(v).chunk_by(|a, b| a.time == b.time) {
-                self.send(rows, Label { tag, origin: rows[0].time, time: rows[0].time }, |_| true, courier);
+                self.send(
+                    rows,
+                    Label { tag, origin: rows[0].time, time: rows[0].time },
+                    |_| true,
+                    |to, it| courier.send(to, it),
+                );
             }
         };
         let go_on = |v: Vertex, labels: &[Label], courier: &mut Courier<Label>| {
@@ -213,7 +237,7 @@ impl<'a> Searcher<'a> {
         };
         let mut next = match levels.last() {
             None => relay.send_from(pivots, start).await?,
-            Some(last) => relay.pass_on(last, go_on).await?,
+            Some(last) => relay.pass_on_along(Some(timeline), last, go_on).await?,
         };
         relay.sift(&mut next, |v, labels| {
             let is_wanted = |label: &Label| {
@@ -241,6 +265,8 @@ pub struct Found<'a> {
     pub searcher: &'a Searcher<'a>,
     pub pivots: &'a Vertices,
     pub levels: Levels,
+    /// As in [`Batch`].
+    pub may_give_up: bool,
 }
 
 /// A vertex's labels from one level of each search.
@@ -253,23 +279,20 @@ pub struct Meeting<'a> {
 }
 
 impl Found<'_> {
-    /// Lets each vertex `join` any two of its levels that make no cycle too long, and then lets the pivots `hear` the lengths that it has sent them.
-    pub async fn meet(
+    /// Lets each vertex `join` its paths of so many `rows` from a pivot with those of each level back that makes no cycle too long. Returns
+    /// what they have sent.
+    pub async fn meet<T: Pod + Send + Sync>(
         &self,
         relay: &mut Relay<'_>,
-        join: impl Fn(Vertex, Meeting, &mut Courier<u8>) + Sync,
-        hear: impl Fn(Vertex, u8) + Sync,
-    ) -> Result<()> {
-        for (level, rows) in self.levels[FORTH].iter().zip(1..) {
-            let join_all = |v: Vertex, forth: &[Label], courier: &mut Courier<u8>| {
-                for (back, total) in self.levels[BACK].iter().zip(rows + 1..=self.searcher.max_length) {
-                    join(v, Meeting { forth, back, rows_back: total - rows, total }, courier);
-                }
-            };
-            let told = relay.pass_on(level, join_all).await?;
-            relay.for_each(&told, |v, lengths| lengths.iter().for_each(|&length| hear(v, length)));
-        }
-        Ok(())
+        rows: u8,
+        join: impl Fn(Vertex, Meeting, &mut Courier<T>) + Sync,
+    ) -> Result<Piles<T>> {
+        let join_all = |v: Vertex, forth: &[Label], courier: &mut Courier<T>| {
+            for (back, total) in self.levels[BACK].iter().zip(rows + 1..=self.searcher.max_length) {
+                join(v, Meeting { forth, back, rows_back: total - rows, total }, courier);
+            }
+        };
+        relay.pass_on(&self.levels[FORTH][usize::from(rows - 1)], join_all).await
     }
 }
 
@@ -291,7 +314,7 @@ impl<S: Sequel> Relayed for Batch<'_, S> {
             relay.keep_within_room();
         }
         let levels = searcher.search(relay, pivots).await?;
-        self.sequel.run(relay, &Found { searcher, pivots, levels }).await?;
+        self.sequel.run(relay, &Found { searcher, pivots, levels, may_give_up: self.may_give_up }).await?;
         Ok(Max(relay.load().await?.to_bits()))
     }
 }

@@ -52,6 +52,74 @@ async fn sources_share_their_dense_levels_however_far_from_the_core_they_start()
 }
 
 #[tokio::test]
+async fn more_sources_share_a_round_if_their_graphs_are_small_or_memory_is_spare() {
+    let supersteps = async |spare_bytes, sources: i64, filter: Option<&str>| {
+        let rig = Rig::new(&core(), Shape { spare_bytes, ..USUAL });
+        let is_kept = |v: &i64| filter.is_none() || rig::bucket(*v) < 4;
+        let mut job = from((0..).filter(is_kept).take(sources as usize));
+        job["where"] = json!(filter);
+        cost(&rig, [job]).await.supersteps
+    };
+    for (spare_bytes, filter) in [(rig::MORE_THAN_ASKED, None), (0, Some("bucket < 4"))] {
+        let [few, many] =
+            [supersteps(spare_bytes, 16, filter).await, supersteps(spare_bytes, 40, filter).await];
+        assert!(2 * many < 3 * few, "{many} supersteps, and {few} for 16 sources");
+    }
+}
+
+/// Each of 200 vertices on a ring has its own leaves, so sources on the ring share no level.
+fn ring_with_leaves() -> Vec<(i64, i64)> {
+    (0..CORE).map(|v| (v % 200, if v < 200 { (v + 1) % 200 } else { v })).collect()
+}
+
+#[tokio::test]
+async fn a_round_that_does_not_fit_is_begun_again_in_fewer_lanes_from_any_superstep() {
+    let edges = ring_with_leaves();
+    let jobs = pass([from((0..14).map(|i| 14 * i)), from((0..10).map(|i| 5 + 20 * i))]);
+    let roomy = Rig::new(&edges, Shape { spare_bytes: rig::MORE_THAN_ASKED, ..SHAPES[0] });
+    let (one_round, of_roomy) = roomy.check(&jobs, Cadence::Every(37), None).await;
+    let tight = [SHAPES[0], SHAPES[3]].map(|shape| Rig::new(&edges, shape));
+    let (several, of_tight) = tight[0].check(&jobs, Cadence::Every(97), None).await;
+    assert!(several.supersteps > 2 * one_round.supersteps);
+    // Those of the roomy pass hold more than the others have room for, also when half of their sums have been added.
+    for (checkpoint, rig) in of_roomy.values().chain(of_tight.values()).zip(tight.iter().cycle()) {
+        rig.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+    }
+}
+
+#[tokio::test]
+async fn rounds_that_do_not_fit_end_although_the_pass_is_stopped_at_every_checkpoint() {
+    let edges = Vec::from_iter((0..CORE).map(|v| (v % 24, if v < 24 { (v + 1) % 24 } else { v })));
+    let jobs = pass([from(0..24)]);
+    let rig = Rig::new(&edges, SHAPES[0]);
+    let (whole, mut saved) = rig.check(&jobs, Cadence::Every(1), None).await;
+    assert!(whole.supersteps > 3 * 24, "a round is given up");
+    let mut checkpoint = saved.pop_first().unwrap().1;
+    for _ in 0..2 * whole.supersteps {
+        let Some(next) = rig.next_checkpoint(&jobs, &checkpoint).await else {
+            rig.check(&jobs, Cadence::Adaptive, Some(&checkpoint)).await;
+            return;
+        };
+        checkpoint = next;
+    }
+    panic!("the pass makes no progress");
+}
+
+#[tokio::test]
+async fn a_checkpoint_that_is_made_while_one_node_lacks_room_resumes_with_room() {
+    // Every lane reaches each layer in a step of its own, by more paths than a narrow number counts exactly.
+    let edges = layers(150, 24);
+    let jobs = pass([from((0..20).map(|layer| 150 * (layer % 10) + layer))]);
+    let tight = Rig::placed(&edges, Shape { nodes: 2, ..SHAPES[5] });
+    let roomy = Rig::placed(&edges, Shape { spare_bytes: rig::MORE_THAN_ASKED, ..SHAPES[0] });
+    let (report, saved) = tight.check(&jobs, Cadence::Every(1), None).await;
+    assert!(report.supersteps > 2 * 2 * 24, "{} supersteps", report.supersteps);
+    for checkpoint in saved.values().take(40) {
+        roomy.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;
+    }
+}
+
+#[tokio::test]
 async fn the_backward_pass_asks_for_numbers_only_if_memory_is_short_and_shortest_paths_are_many() {
     let costs = async |edges: &[(i64, i64)], shape: Shape| {
         let mut costs = Vec::new();
@@ -64,7 +132,7 @@ async fn the_backward_pass_asks_for_numbers_only_if_memory_is_short_and_shortest
     let [none, _, plenty] = costs(&core(), USUAL).await;
     assert_eq!(none.0, plenty.0);
 
-    let dense = Vec::from_iter(core().into_iter().map(|(from, to)| (from % 2500, to % 2500)));
+    let dense = Vec::from_iter(core().into_iter().map(|(from, to)| (from % 1500, to % 1500)));
     let [none, some, plenty] = costs(&dense, SHAPES[5]).await;
     assert!(plenty.0 < none.0 && some.0 <= none.0 && plenty.1 < none.1, "{none:?}, {some:?}, {plenty:?}");
 }
@@ -205,18 +273,18 @@ async fn roundings_do_not_add_up_with_depth() {
 #[tokio::test]
 async fn jobs_with_few_sources_are_answered_first_and_a_withdrawn_job_is_dropped() {
     let mut rig = Rig::new(&core(), USUAL);
-    let jobs = pass([from(100..132), from(0..16), from(200..600)]);
-    rig.withdrawal = Withdrawal { from_superstep: 70, jobs: 0b100 };
+    let jobs = pass([from(100..228), from(0..16), from(300..1500)]);
+    rig.withdrawal = Withdrawal { from_superstep: 180, jobs: 0b100 };
     let outcome = &rig.run(&jobs, Cadence::Adaptive, None, &Arc::default()).await[0];
     let answered_at = |job: usize| outcome.answers[&job].0;
     assert!(answered_at(1) * 2 < answered_at(0), "{} and {}", answered_at(1), answered_at(0));
-    assert!(!outcome.answers.contains_key(&2) && outcome.report.supersteps < 74);
+    assert!(!outcome.answers.contains_key(&2) && outcome.report.supersteps < 184);
 }
 
 #[tokio::test]
 async fn checkpoints_do_not_grow_with_the_sources_that_have_ended() {
     let rig = Rig::new(&Vec::from_iter((0..30_000).map(|v| (v, v / 7))), Shape { width: 1, ..SHAPES[0] });
-    let jobs = pass([json!({"algorithm": "betweenness", "samples": 10_000, "seed": 1})]);
+    let jobs = pass([json!({"algorithm": "betweenness", "samples": 30_000, "seed": 1})]);
     let (report, saved) = rig.check(&jobs, Cadence::Every(10_000), None).await;
     assert!(report.supersteps > 60_000);
     assert_eq!(saved.len() as u64, (report.supersteps - 1) / 10_000, "the history never outgrew its limit");

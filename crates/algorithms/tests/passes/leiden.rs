@@ -8,7 +8,7 @@ use phantom_algorithms::Cadence;
 use phantom_format::jobs::Job;
 use serde_json::json;
 
-use crate::rig::{Checkpoint, Rig};
+use crate::rig::{Checkpoint, Rig, Shape};
 use crate::{SHAPES, USUAL, pass, path, skewed};
 
 /// The stored answer of a job, by shard.
@@ -20,13 +20,18 @@ async fn answer(rig: &Rig, job: &[Job], resume: Option<&Checkpoint>) -> BTreeMap
 }
 
 async fn is_right_and_the_same_on_every_layout(edges: &[(i64, i64)], filter: Option<&str>) {
-    for weight in [None, Some("amount")] {
-        let job = pass([json!({"algorithm": "leiden", "seed": 5, "where": filter, "weight": weight})]);
+    let started = filter.map(|_| (None, Some("bucket")));
+    for (weight, start) in [(None, None), (Some("amount"), None)].into_iter().chain(started) {
+        let job = pass([
+            json!({"algorithm": "leiden", "seed": 5, "where": filter, "weight": weight, "start": start}),
+        ]);
         let rig = if weight.is_some() { Rig::with_payments } else { Rig::new };
         let first = rig(edges, SHAPES[0]);
         first.check(&job, Cadence::Adaptive, None).await;
         let expected = answer(&first, &job, None).await;
-        for &shape in &SHAPES[1..] {
+        // With some memory to spare, a later level is gathered that is not small.
+        let roomier = filter.map(|_| Shape { spare_bytes: 3 << 20, ..SHAPES[2] });
+        for shape in SHAPES[1..].iter().copied().chain(roomier) {
             assert!(
                 answer(&rig(edges, shape), &job, None).await == expected,
                 "{weight:?} differs on {shape:?}"
@@ -57,9 +62,9 @@ async fn communities_of_tiny_graphs_are_the_same_on_every_layout() {
 
 #[tokio::test]
 async fn every_checkpoint_of_leiden_resumes_to_the_same_communities_on_another_layout() {
-    let job = pass([json!({"algorithm": "leiden", "resolution": 0.5})]);
     // One is searched several times, and the other has levels that no node holds whole.
-    for edges in [path(60), path(40_000)] {
+    for (edges, start) in [(path(60), None), (path(40_000), None), (path(60), Some("bucket"))] {
+        let job = pass([json!({"algorithm": "leiden", "resolution": 0.5, "start": start})]);
         let before = Rig::new(&edges, USUAL);
         let after = Rig::new(&edges, SHAPES[1]);
         let expected = answer(&before, &job, None).await;
@@ -78,7 +83,7 @@ async fn a_hub_that_sees_only_its_heaviest_links_is_not_chased_from_one_communit
     let bytes_an_iteration = async |weight: &str| {
         let job = pass([json!({"algorithm": "leiden", "weight": weight})]);
         let (report, _) = rig.check(&job, Cadence::Adaptive, None).await;
-        report.bytes_sent / (report.supersteps - 3)
+        report.bytes_sent / (report.supersteps - 5)
     };
     // If all weigh the same it sees none, and never moves.
     let equal = bytes_an_iteration("1 + 0 * ts").await;

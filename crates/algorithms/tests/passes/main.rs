@@ -4,6 +4,7 @@ mod aggregates;
 mod betweenness;
 mod cores;
 mod deep;
+mod giving_back;
 mod leiden;
 mod miri;
 mod money;
@@ -400,7 +401,7 @@ async fn the_footprint_is_within_a_fifth_of_what_a_pass_holds() {
     for pass in [
         lanes(16, json!({"algorithm": "pagerank", "iterations": 2})),
         lanes(1, json!({"algorithm": "pagerank", "iterations": 40})),
-        lanes(2, json!({"algorithm": "betweenness", "samples": 8})),
+        lanes(2, json!({"algorithm": "betweenness", "samples": 32})),
         lanes(8, json!({"algorithm": "kcore", "k": 5})),
         lanes(1, json!({"algorithm": "kcore"})),
         lanes(8, json!({"algorithm": "cc"})),

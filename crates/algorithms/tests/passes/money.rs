@@ -29,6 +29,8 @@ fn searches() -> Vec<Value> {
     with_filters([
         json!({"algorithm": "sssp", "sources": [0], "weight": "amount / 7"}),
         json!({"algorithm": "sssp", "sources": [1, 50, 700], "missing_sources": "skip", "weight": "amount * ts"}),
+        // Paths of equal weight abound, and half of the rows weigh nothing.
+        json!({"algorithm": "sssp", "sources": [0, 50], "missing_sources": "skip", "weight": "amount % 2", "paths": true}),
         reach(json!({"sources": [0], "paths": true})),
         reach(json!({"sources": [1, 40, 900], "direction": "in", "paths": true, "max_depth": 2})),
         reach(json!({"sources": [1, 41, 300], "paths": true, "max_depth": 3, "stop_where": "bucket < 3"})),
@@ -88,6 +90,67 @@ async fn cycles_in_time_order_and_their_members_are_the_same_on_every_layout() {
     all_are_right(&skewed(3000, 9000), &SHAPES[..4], rings()).await;
     let even = Vec::from_iter((0..6000).map(|edge: i64| (edge % 1000, (edge * edge / 7 + edge) % 997)));
     all_are_right(&even, &SHAPES[4..], rings()).await;
+}
+
+#[tokio::test]
+async fn the_origins_of_all_take_few_supersteps_unless_their_cycles_are_near_hubs() {
+    let rings = (0..42_000).map(|v: i64| (v, v / 7 * 7 + (v + 1) % 7));
+    let star = (50_001..70_000).flat_map(|leaf| [(50_000, leaf), (leaf, 50_000)]);
+    let pass = pass([json!({"algorithm": "cycles", "max_length": 7, "members": true})]);
+    let (report, _) =
+        Rig::new(&Vec::from_iter(rings.chain(star)), USUAL).check(&pass, Cadence::Adaptive, None).await;
+    assert!(report.supersteps < 2000, "{} supersteps", report.supersteps);
+}
+
+/// Three hubs reach each other through many sources. The first is the only pivot of its batch, and the others pass on their paths in turns.
+#[tokio::test]
+async fn origins_are_right_where_the_paths_of_many_sources_meet_at_hubs() {
+    let spokes = Vec::from_iter((3..4500).flat_map(|leaf| [(leaf % 3, leaf), (leaf, (leaf + 1) % 3)]));
+    let job = |sources: Value| json!({"algorithm": "cycles", "max_length": 6, "time": "ts", "window": 500, "members": true, "sources": sources});
+    all_are_right(&spokes, &SHAPES[..2], vec![job(Value::Null), job(Value::from_iter((3..4500).step_by(2)))])
+        .await;
+}
+
+/// Some vertices find their own origins, and those near the hubs are told theirs.
+#[tokio::test]
+async fn origins_without_times_are_right_and_resume_on_another_layout() {
+    let triangle = |v: i64| (v, v / 3 * 3 + (v + 1) % 3);
+    let edges = Vec::from_iter(skewed(3000, 9000).into_iter().chain((0..12_000).map(triangle)));
+    let rigs = [USUAL, SHAPES[1]].map(|shape| Rig::new(&edges, shape));
+    for (sources, filter) in
+        [(None, None), (None, Some("bucket < 9")), (Some(Vec::from_iter((0..3000).step_by(7))), None)]
+    {
+        let job = json!({"algorithm": "cycles", "max_length": 5, "members": true, "sources": sources, "where": filter});
+        let pass = pass([job]);
+        let supersteps = rigs[0].check(&pass, Cadence::Adaptive, None).await.0.supersteps;
+        let (_, saved) = rigs[0].check(&pass, Cadence::Every(supersteps.div_ceil(4)), None).await;
+        for checkpoint in saved.values() {
+            rigs[1].check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
+        }
+    }
+}
+
+/// Each layer pays all of the next, and the last the first. So most vertices are on some shortest cycle, and many sources meet at each.
+#[tokio::test]
+async fn origins_and_the_cycle_via_a_member_are_right_where_many_cycles_cross() {
+    let layer = |src: i64| (0..12).map(move |dst| (src, dst * 5 + (src + 1) % 5));
+    let edges = Vec::from_iter((0..60).flat_map(layer));
+    let questions = [json!({}), json!({"time": "ts"}), json!({"time": "ts", "window": 300, "ties": true})];
+    let mut jobs = Vec::new();
+    for mut job in questions {
+        job["algorithm"] = json!("cycles");
+        job["max_length"] = json!(6);
+        job["members"] = json!(true);
+        jobs.push(job.clone());
+        job["members"] = json!(false);
+        job["paths"] = json!(true);
+        job["via"] = json!(true);
+        for via in (1..60).step_by(7) {
+            job["sources"] = json!([30, via]);
+            jobs.push(job.clone());
+        }
+    }
+    all_are_right(&edges, &SHAPES[..3], jobs).await;
 }
 
 /// Hubs that only receive cost nothing, so batches have grown large when they come to the dense part.
@@ -182,4 +245,15 @@ async fn every_checkpoint_of_a_job_with_edge_values_resumes_on_another_layout() 
         }
     }
     assert!(resumed > 40, "{resumed}");
+}
+
+#[tokio::test]
+async fn the_parents_of_shortest_paths_resume_on_another_layout() {
+    let edges = skewed(3000, 9000);
+    let rigs = [USUAL, SHAPES[1]].map(|shape| Rig::with_payments(&edges, shape));
+    let pass = pass([json!({"algorithm": "sssp", "sources": [0], "weight": "amount % 3", "paths": true})]);
+    let (_, saved) = rigs[0].check(&pass, Cadence::Every(2), None).await;
+    for checkpoint in saved.values() {
+        rigs[1].check(&pass, Cadence::Adaptive, Some(checkpoint)).await;
+    }
 }

@@ -158,7 +158,7 @@ async fn betweenness_goes_on_in_fewer_lanes_from_any_stage_of_its_tails() {
 #[tokio::test]
 async fn a_narrowed_job_does_not_search_again_from_the_sources_whose_rounds_have_ended() {
     let edges = skewed(800, 3000);
-    let jobs = pass([from(0..160)]);
+    let jobs = pass([json!({"algorithm": "betweenness", "samples": 720, "seed": 1})]);
     let (_, saved) = Rig::new(&edges, USUAL).check(&jobs, Cadence::Every(1), None).await;
     let (from_scratch, _) =
         Rig::new(&edges, Shape { width: 4, ..USUAL }).check(&jobs, Cadence::Adaptive, None).await;

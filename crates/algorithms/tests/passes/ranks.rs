@@ -1,9 +1,11 @@
-//! PageRank's message slots round coarsely. These are the graphs on which that does the most harm.
+//! PageRank's message slots round coarsely, and its small lanes have compact copies. These are the graphs on which those could
+//! do the most harm.
 
-use phantom_algorithms::Cadence;
+use phantom_algorithms::{Cadence, Stop};
+use phantom_format::jobs::Job;
 use serde_json::json;
 
-use crate::rig::Rig;
+use crate::rig::{Rig, Shape, Withdrawal};
 use crate::{SHAPES, USUAL, pass, skewed};
 
 #[tokio::test]
@@ -53,4 +55,94 @@ async fn a_rank_takes_few_bits_on_the_wire() {
             report.work
         );
     }
+}
+
+#[tokio::test]
+async fn ranks_that_leave_while_others_are_settled_are_right_through_withdrawals_and_checkpoints() {
+    // Each node has several batches of slots for each peer, or none could leave early.
+    let edges = (0..300_000).map(|edge: i64| (edge % 100_000, edge * edge % 99_991));
+    let edges = Vec::from_iter(edges.chain(skewed(100_000, 20_000)));
+    let job = |lane: u64| json!({"algorithm": "pagerank", "iterations": 7 - lane % 2 * 2, "where": format!("id % 16 = {lane} OR id < 90000")});
+    let jobs = pass((0..9).map(job));
+    for shape in [SHAPES[1], SHAPES[3]] {
+        let mut rig = Rig::new(&edges, shape);
+        rig.withdrawal = Withdrawal { from_superstep: 2, jobs: 0b100 };
+        let (_, saved) = rig.check(&jobs, Cadence::Every(2), None).await;
+        rig.check(&jobs, Cadence::Adaptive, Some(&saved[&2])).await;
+    }
+}
+
+/// Sixteen lanes, each on the vertices of its own filter. Some are personalised, end early, or answer a second job.
+fn small_lanes(filter: impl Fn(usize) -> String, direction: &str) -> Vec<Job> {
+    pass((0..16).flat_map(|lane| {
+        let mut job = json!({"algorithm": "pagerank", "where": filter(lane), "direction": direction});
+        job["iterations"] = json!(if lane % 5 == 1 { 3 } else { 7 + lane % 2 });
+        if lane % 3 == 0 {
+            job["sources"] = json!([0]);
+        }
+        let mut follower = job.clone();
+        follower["damping"] = json!(0.5);
+        [job].into_iter().chain((lane % 4 == 0).then_some(follower))
+    }))
+}
+
+fn sixteenth(lane: usize) -> String {
+    format!("id % 16 = {lane} OR id < 40")
+}
+
+#[tokio::test]
+async fn small_lanes_take_a_fraction_of_the_memory_of_rows_and_are_right_on_any_layout() {
+    // The hub's row is longer than a block.
+    let edges = Vec::from_iter(skewed(90_000, 300_000).into_iter().chain((1..90_000).map(|v| (v, 0))));
+    for (shape, direction) in SHAPES.into_iter().zip(["out", "in"].into_iter().cycle()) {
+        let rig = Rig::new(&edges, Shape { width: 16, ..shape });
+        let jobs = small_lanes(sixteenth, direction);
+        let (report, _) = rig.check(&jobs, Cadence::Adaptive, None).await;
+        assert!(2 * report.state_bytes < rig.reserved_state(&jobs), "{} on {shape:?}", report.state_bytes);
+    }
+}
+
+#[tokio::test]
+async fn more_small_lanes_than_the_width_step_together_and_resume_with_any_of_their_jobs() {
+    let edges = skewed(20_000, 60_000);
+    let jobs = small_lanes(sixteenth, "out");
+    for width in [16, 8] {
+        let (report, saved) =
+            Rig::new(&edges, Shape { width, ..USUAL }).check(&jobs, Cadence::Every(1), None).await;
+        assert_eq!(report.supersteps, 8);
+        for (&superstep, shape) in saved.keys().zip(SHAPES.into_iter().cycle()) {
+            let mut rig = Rig::new(&edges, Shape { width, ..shape });
+            rig.narrowing.left_out = [0, 0b1011, 0xfff00][superstep as usize % 3];
+            let (_, later) = rig.check(&jobs, Cadence::Every(1), Some(&saved[&superstep])).await;
+            if let Some(later) = later.values().next() {
+                rig.check(&jobs, Cadence::Adaptive, Some(later)).await;
+            }
+        }
+    }
+}
+
+/// The first 40 vertices are in every lane, and have nearly all the edges.
+fn dense_core() -> Vec<(i64, i64)> {
+    let spokes = (0..40).flat_map(|hub| (0..3000).flat_map(move |v| [(hub, v), (v, hub)]));
+    spokes.chain((3000..6000).map(|v| (v, v - 1))).collect()
+}
+
+#[tokio::test]
+async fn few_vertices_with_more_edges_than_fit_in_copies_go_in_rows() {
+    let jobs = small_lanes(sixteenth, "out");
+    let rig = Rig::new(&dense_core(), Shape { width: 4, ..SHAPES[0] });
+    assert!(rig.check(&jobs, Cadence::Adaptive, None).await.0.supersteps > 16);
+}
+
+#[tokio::test]
+async fn copies_that_do_not_fit_when_the_pass_resumes_refuse_the_checkpoint() {
+    let jobs = small_lanes(sixteenth, "out");
+    let edges = dense_core();
+    // Rows of so many message slots would take more than the edges do.
+    let roomy = Rig::new(&edges, Shape { width: 8, nodes: 12, threads: 1, ..SHAPES[4] });
+    let (report, saved) = roomy.check(&jobs, Cadence::Every(1), None).await;
+    assert_eq!(report.supersteps, 8);
+    let tight = Rig::new(&edges, Shape { width: 8, ..SHAPES[0] });
+    let outcome = tight.try_run(&jobs, Cadence::Adaptive, saved.values().next(), &Default::default()).await;
+    assert_eq!(outcome.err(), Some(Stop::ForeignCheckpoint));
 }

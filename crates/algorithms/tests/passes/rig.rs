@@ -87,6 +87,9 @@ type Answers = BTreeMap<usize, (u64, Result<Answer, String>)>;
 pub struct Outcome {
     pub answers: Answers,
     pub report: PassReport,
+    /// What it has said that it needs, in order.
+    #[allow(dead_code, reason = "the tests of footprints do not use it")]
+    pub needs: Vec<u64>,
 }
 
 struct Recorder {
@@ -98,11 +101,16 @@ struct Recorder {
     /// In this attempt or an earlier one.
     answered: AtomicU64,
     answers: Mutex<Answers>,
+    needs: Mutex<Vec<u64>>,
 }
 
 impl Keeper for Recorder {
     fn progress(&self, superstep: u64) {
         self.superstep.store(superstep, Relaxed);
+    }
+
+    fn needs(&self, bytes: u64) {
+        self.needs.lock().push(bytes);
     }
 
     fn withdrawn(&self) -> u64 {
@@ -239,6 +247,7 @@ impl Rig {
                 superstep: AtomicU64::new(0),
                 answered: AtomicU64::new(resume.map_or(0, |checkpoint| checkpoint.answered)),
                 answers: Mutex::default(),
+                needs: Mutex::default(),
             });
             let pass = Pass {
                 snapshot: self.snapshot,
@@ -254,7 +263,8 @@ impl Rig {
             let inputs = jobs.iter().map(|job| self.input(node, job)).collect();
             node.workers.drive(async move {
                 let report = Registry::standard().run(pass, inputs).await?;
-                Ok(Outcome { answers: std::mem::take(&mut recorder.answers.lock()), report })
+                let needs = recorder.needs.lock().clone();
+                Ok(Outcome { answers: std::mem::take(&mut recorder.answers.lock()), report, needs })
             })
         });
         try_join_all(runs).await
@@ -375,9 +385,13 @@ impl Rig {
     fn input(&self, node: &Node, job: &Job) -> Input {
         let keys = || node.shards.iter().map(|&shard| &self.keys[shard]);
         let select = |filter: &String| {
-            let limit: i64 =
-                filter.strip_prefix("bucket < ").and_then(|n| n.parse().ok()).expect("a bucket filter");
-            Arc::new(keys().map(|keys| Bitmap::matching(keys, |key| bucket(key) < limit)).collect())
+            let numbers = Vec::from_iter(filter.split(' ').filter_map(|word| word.parse::<i64>().ok()));
+            let keeps = |key: i64| match numbers[..] {
+                [limit] if filter.starts_with("bucket < ") => bucket(key) < limit,
+                [parts, part, limit] if filter.starts_with("id % ") => key % parts == part || key < limit,
+                _ => panic!("a filter is `bucket < N` or `id % N = N OR id < N`"),
+            };
+            Arc::new(keys().map(|keys| Bitmap::matching(keys, keeps)).collect())
         };
         let read = |measure| Readings(keys().map(|keys| Arc::new(measured(&measure, keys))).collect());
         let find = |id| {

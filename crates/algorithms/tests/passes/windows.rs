@@ -1,6 +1,6 @@
 //! Jobs whose `edge_where`s differ share a pass, and PageRank takes weights.
 
-use phantom_algorithms::Cadence;
+use phantom_algorithms::{Cadence, Registry};
 use phantom_format::jobs::Job;
 use serde_json::{Value, json};
 
@@ -66,6 +66,35 @@ fn weighted_passes() -> Vec<Vec<Job>> {
     passes
 }
 
+/// Passes of weighted PageRanks that each have a window of their own.
+fn weighted_windows() -> Vec<Vec<Job>> {
+    let ranks = |(lanes, weight, direction)| {
+        with_windows(lanes, |number| {
+            let iterations = if number == 0 { 12 } else { 6 };
+            json!({"algorithm": "pagerank", "weight": weight, "direction": direction, "iterations": iterations})
+        })
+    };
+    [
+        (8, "amount", "out"),
+        (3, "amount > 90", "in"),
+        (2, "amount * 1e305", "out"),
+        (5, "amount * 1e-320", "out"),
+    ]
+    .map(ranks)
+    .into()
+}
+
+#[tokio::test]
+async fn weighted_ranks_share_a_pass_whatever_their_windows() {
+    for jobs in weighted_windows() {
+        let jobs = Vec::from_iter(&jobs);
+        assert!(Registry::standard().can_share(&jobs[1..], jobs[0]));
+    }
+    all_are_right(&skewed(5000, 30_000), &SHAPES, &weighted_windows()).await;
+    let spokes = Vec::from_iter((2..40_000).flat_map(|v| [(0, v), (v, v % 7 / 6)]));
+    all_are_right(&spokes, &SHAPES[1..2], &weighted_windows()[..2]).await;
+}
+
 async fn all_are_right(edges: &[(i64, i64)], shapes: &[crate::Shape], passes: &[Vec<Job>]) {
     for &shape in shapes {
         let rig = Rig::with_payments(edges, shape);
@@ -112,7 +141,7 @@ async fn a_pass_with_windows_or_weights_resumes_on_another_layout() {
     let before = Rig::with_payments(&edges, USUAL);
     let after = Rig::with_payments(&edges, SHAPES[4]);
     let mut resumed = 0;
-    for jobs in [passes(6), weighted_passes()].concat() {
+    for jobs in [passes(6), weighted_passes(), weighted_windows()].concat() {
         let (_, saved) = before.check(&jobs, Cadence::Every(1), None).await;
         for checkpoint in saved.values().step_by(1 + saved.len() / 4) {
             after.check(&jobs, Cadence::Adaptive, Some(checkpoint)).await;

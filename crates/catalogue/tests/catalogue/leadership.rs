@@ -104,6 +104,23 @@ async fn a_leader_that_was_replaced_without_knowing_cannot_write() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_leader_that_is_cut_off_allows_for_a_successor_before_there_is_one() {
+    let store = Memory::default();
+    let link = Link::to(&store);
+    let (old, _) = Catalogue::new(link.clone()).campaign("old", PATIENCE).await;
+    old.write(Vec::new()).await.unwrap();
+    for _ in 0..100 {
+        sleep(PATIENCE / 7).await;
+        let swaps = link.state.lock().sent.len();
+        assert!(!old.may_have_a_successor());
+        assert_eq!(link.state.lock().sent.len(), swaps);
+    }
+    link.state.lock().swaps_until_cut = Some(0);
+    succeed(&store).await;
+    assert!(old.may_have_a_successor());
+}
+
+#[tokio::test(start_paused = true)]
 async fn lost_replies_and_replayed_requests_change_nothing() {
     let store = Memory::default();
     let link = Link::to(&store);

@@ -8,7 +8,7 @@ use serde_json::json;
 /// has the same bytes, so nothing of the command may be.
 pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
     let JobStatus { id, name, graph, submitted_at, snapshot, .. } = job;
-    let RowsRequest { top, ids, path_to, with, user: _ } = rows;
+    let RowsRequest { top, by, ids, path_to, with, user: _ } = rows;
     let spec = job.spec.as_ref().filter(|spec| spec.get().len() <= MAX_QUOTED_BYTES);
     let mut label = json!({
         "job": id, "name": name, "graph": graph, "submitted_at": submitted_at, "with": with, "top": top,
@@ -17,6 +17,9 @@ pub fn label(job: &JobStatus, rows: &RowsRequest) -> String {
     if ids.is_some() || path_to.is_some() {
         label["ids"] = json!(ids);
         label["path_to"] = json!(path_to);
+    }
+    if by.is_some() {
+        label["by"] = json!(by);
     }
     label.to_string()
 }

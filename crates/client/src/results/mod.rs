@@ -4,6 +4,7 @@
 //! result may be far larger than the client's memory. How blobs are fetched is left to a [`Fetch`].
 //!
 //! - `shard` decodes one shard's part into typed columns, and fetches its ids and properties.
+//! - `pieces` does that for a result that is not keyed by vertex.
 //! - `ids` shows vertices' keys as the ids that their user wrote.
 //! - [`for_each_table`] hands out all the rows, [`download`] writes them through `file`, and [`top`] keeps only the leading ones.
 //! - [`Resuming`] renews a manifest under either, and [`pick`] has the nodes find a few rows with no manifest at all.
@@ -13,6 +14,7 @@ mod file;
 mod ids;
 mod label;
 mod picked;
+mod pieces;
 mod resume;
 mod shard;
 mod source;
@@ -26,7 +28,7 @@ use phantom_tables::ParquetWriter;
 
 pub use file::Destination;
 pub use label::label;
-pub use picked::{pick, pick_edges};
+pub use picked::{pick, pick_edges, table_of};
 pub use resume::Resuming;
 pub use source::Fetch;
 pub use table::Table;
@@ -107,6 +109,9 @@ pub async fn for_each_table<E: From<Error>>(
     fetch: &impl Fetch,
     mut visit: impl AsyncFnMut(Table) -> Result<(), E>,
 ) -> Result<(), E> {
+    if !manifest.pieces.is_empty() {
+        return pieces::for_each_table(manifest, fetch, visit).await;
+    }
     let mut lookup = IdLookup::new(manifest, fetch);
     let mut shards = stream::iter(spread(manifest.parts.len()))
         .enumerate()

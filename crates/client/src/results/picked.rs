@@ -18,17 +18,17 @@ pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<T
         }
         let mut steps = Vec::from_iter(client.trace(id, source).await?.into_iter().map(|step| step.columns));
         steps.iter_mut().flatten().for_each(|column| column.values.truncate(1));
-        return join(&steps);
+        return table_of(&steps);
     }
     let mut stretches = vec![client.rows(id, request).await?];
     while let Some(rest) = stretches.last().and_then(|last| last.rest_of_path.clone()) {
         stretches.push(client.rows(id, &RowsRequest { path_to: Some(rest), ..request.clone() }).await?);
     }
-    join(&Vec::from_iter(stretches.into_iter().rev().map(|rows| rows.columns)))
+    table_of(&Vec::from_iter(stretches.into_iter().rev().map(|rows| rows.columns)))
 }
 
-/// All the rows of a snapshot that `request` asks for, however many pages they take.
-pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) -> Result<Table> {
+/// All the rows of a snapshot that `request` asks for, however many pages they take, and those of its ids that are unknown.
+pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) -> Result<(Table, Vec<Value>)> {
     let mut request = request.clone();
     let mut pages = Vec::new();
     loop {
@@ -36,12 +36,13 @@ pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) ->
         pages.push(page.columns);
         request.after = page.next;
         if request.after.is_none() {
-            return join(&pages);
+            return Ok((table_of(&pages)?, page.unknown));
         }
     }
 }
 
-fn join(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
+/// The rows of one answer or of several, which have the same columns.
+pub fn table_of(stretches: &[Vec<RowsColumn>]) -> Result<Table> {
     let mut table = Table { fields: Vec::new(), columns: Vec::new() };
     for (position, first) in stretches[0].iter().enumerate() {
         let values = stretches.iter().filter_map(|columns| columns.get(position)).flat_map(|it| &it.values);

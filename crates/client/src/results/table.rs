@@ -24,14 +24,16 @@ impl Table {
         ResultFile::create(destination, &self.fields)?.append(self.columns).await?.commit().await
     }
 
-    /// `precisions` has one for each of the job's own columns.
+    /// `precisions` has one for each of the job's own columns. A result of an earlier release may lack the last that its job now names.
     pub(super) fn new(
         manifest: &Manifest,
         precisions: &[Option<Precision>],
         with: &[String],
         columns: Vec<Column>,
     ) -> Result<Self> {
-        let names = ["id"].into_iter().chain(manifest.columns.iter().chain(with).map(String::as_str));
+        let names = ["id"]
+            .into_iter()
+            .chain(manifest.columns.iter().take(precisions.len()).chain(with).map(String::as_str));
         if names.clone().count() + manifest.decimals.len() != columns.len() {
             return Err(damaged("its columns are not those of its manifest"));
         }

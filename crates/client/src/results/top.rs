@@ -6,9 +6,9 @@
 use std::collections::{BTreeMap, BinaryHeap};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use phantom_api::{Manifest, Result};
+use phantom_api::{ErrorKind, Manifest, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Value};
-use phantom_format::graph::{ResultColumn, Standing};
+use phantom_format::graph::{Ranking, ResultColumn, Standing};
 
 use super::ids::IdLookup;
 use super::shard::{self, ShardRows};
@@ -55,11 +55,22 @@ impl Number {
     }
 }
 
-/// The first `count` rows of a result by their [`Standing`]. Ties go to the smaller id.
+/// The first `count` rows of a result by the column `by`, or else as its [`Ranking`] has it. Ties go to the smaller id.
 ///
 /// `with` names the property columns that `manifest` was asked for. Only the chunks of them that hold a
 /// leading row are fetched.
-pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count: usize) -> Result<Table> {
+pub async fn top(
+    manifest: &Manifest,
+    with: &[String],
+    fetch: &impl Fetch,
+    count: usize,
+    by: Option<&str>,
+) -> Result<Table> {
+    let invalid = |reason| ErrorKind::Invalid.because(reason);
+    if !manifest.pieces.is_empty() {
+        return Err(invalid(phantom_api::NOT_BY_VERTEX.to_owned()));
+    }
+    let ranking = Ranking::new(&manifest.columns, manifest.has_chosen_columns, by).map_err(invalid)?;
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|shard| async move {
             ShardRows::fetch(&manifest.parts[shard], fetch).await.map(|rows| (shard, rows))
@@ -76,9 +87,9 @@ pub async fn top(manifest: &Manifest, with: &[String], fetch: &impl Fetch, count
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
         }
-        let standing = Standing::of_rows(&manifest.columns, manifest.has_chosen_columns, &rows.values);
+        let standing = ranking.standings(&rows.values).map_err(invalid)?;
         for (row, (&key, &index)) in rows.keys.iter().zip(&rows.indices).enumerate() {
-            let rank = standing(row);
+            let rank = standing(row, key);
             if best.len() == count {
                 if best.peek().is_none_or(|worst| (worst.rank, worst.key) < (rank, key)) {
                     continue;

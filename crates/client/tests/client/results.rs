@@ -69,6 +69,7 @@ fn result(
     let rows = (0..VERTICES).filter(|&key| has_row(key)).count() as u64;
     (
         Manifest {
+            pieces: Vec::new(),
             columns: column.into_iter().map(Into::into).collect(),
             has_chosen_columns: false,
             decimals: Default::default(),
@@ -149,7 +150,7 @@ async fn a_missing_or_damaged_part_leaves_nothing_behind() {
 #[tokio::test]
 async fn an_empty_result_still_has_typed_columns() {
     let (manifest, blobs) = result(Some("rank"), true, |_| false, |_| Values::Reals(Vec::new()));
-    let table = top(&manifest, &with(), &blobs, 5).await.unwrap();
+    let table = top(&manifest, &with(), &blobs, 5, None).await.unwrap();
     assert_eq!(table.columns, [Kind::Text, Kind::Float, Kind::Int].map(Column::new));
     let folder = tempfile::tempdir().unwrap();
     download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap();
@@ -160,7 +161,7 @@ async fn an_empty_result_still_has_typed_columns() {
 async fn the_top_is_the_highest_values_and_fetches_only_their_properties() {
     let ranks = |keys: &[i64]| Values::Reals(keys.iter().map(|&key| (key % 97) as f32 / 4.0).collect());
     let (manifest, blobs) = result(Some("rank"), true, |_| true, ranks);
-    let table = top(&manifest, &with(), &blobs, 3).await.unwrap();
+    let table = top(&manifest, &with(), &blobs, 3, None).await.unwrap();
     let doubles = Column::from_values(Kind::Int, [Value::Int(192), Value::Null, Value::Int(190)]);
     assert_eq!(
         table.columns,
@@ -172,7 +173,7 @@ async fn the_top_is_the_highest_values_and_fetches_only_their_properties() {
 #[tokio::test]
 async fn the_top_of_a_search_is_its_nearest_vertices() {
     let (manifest, blobs) = result(Some("distance"), false, |key| key < 120, counts);
-    let table = top(&manifest, &with(), &blobs, 4).await.unwrap();
+    let table = top(&manifest, &with(), &blobs, 4, None).await.unwrap();
     assert_eq!(table.columns[..2], [Column::ints(vec![0, 50, 100, 1]), Column::ints(vec![0, 0, 0, 1])]);
 }
 
@@ -180,14 +181,14 @@ async fn the_top_of_a_search_is_its_nearest_vertices() {
 async fn the_top_keeps_the_sign_of_a_real() {
     let reals = |keys: &[i64]| Values::Reals(keys.iter().map(|&key| 0.5 - key as f32).collect());
     let (manifest, blobs) = result(Some("balance"), false, |_| true, reals);
-    let table = top(&manifest, &with(), &blobs, 3).await.unwrap();
+    let table = top(&manifest, &with(), &blobs, 3, None).await.unwrap();
     assert_eq!(table.columns[1], Column::floats(vec![0.5, -0.5, -1.5]));
 }
 
 #[tokio::test]
 async fn a_property_with_the_name_of_another_column_is_refused() {
     let (manifest, blobs) = result(Some("double"), false, |_| true, counts);
-    let error = top(&manifest, &with(), &blobs, 3).await.unwrap_err();
+    let error = top(&manifest, &with(), &blobs, 3, None).await.unwrap_err();
     assert!(error.to_string().contains("two columns called `double`"), "{error}");
 }
 

@@ -28,6 +28,9 @@ pub struct Activity {
     running: BTreeMap<RunId, Watched>,
     /// The attempts that have ended, for each batch that has had one since its record was last written.
     ended: BTreeMap<BatchId, ActivityRecord>,
+    /// The batches that every running attempt was for when they were last looked at, and what the nodes have sent since.
+    served_alone: Vec<BatchId>,
+    sent: u64,
 }
 
 /// An attempt that was running when the attempts were last looked at.
@@ -46,7 +49,12 @@ struct Watched {
 
 impl Activity {
     pub fn new(now: u64) -> Self {
-        Self { usage: Usage::new(now), running: BTreeMap::new(), ended: BTreeMap::new() }
+        let (running, ended, served_alone) = Default::default();
+        Self { usage: Usage::new(now), running, ended, served_alone, sent: 0 }
+    }
+
+    pub fn note_sent(&mut self, bytes: u64) {
+        self.sent += bytes;
     }
 
     /// Notes that an attempt has run to its end. One that vanishes without this was stopped.
@@ -67,6 +75,10 @@ impl Activity {
 
     /// Finds the attempts that have begun or ended since the last call.
     pub fn observe(&mut self, view: View) {
+        let sent = std::mem::take(&mut self.sent);
+        for batch in self.served_alone.iter().filter_map(|&id| view.tables.jobs.batch(id).ok()) {
+            self.ended.entry(batch.id).or_insert_with(|| stored(batch)).bytes_sent += sent;
+        }
         for (_, watched) in self.running.extract_if(.., |&run, _| view.runs.get(run).is_none()) {
             let state = if watched.completed_in.is_some() { SpanState::Complete } else { SpanState::Stopped };
             for batch in watched.jobs.keys().filter_map(|&id| view.tables.jobs.batch(id).ok()) {
@@ -99,6 +111,12 @@ impl Activity {
             };
             self.running.insert(attempt.run, Watched::new(view, attempt, work, jobs));
         }
+        let is_for = |batch, attempt: &Attempt| {
+            self.running.get(&attempt.run).is_some_and(|it| it.jobs.contains_key(batch))
+        };
+        let batches = self.running.values().take(1).flat_map(|watched| watched.jobs.keys());
+        let alone = batches.filter(|&batch| view.runs.attempts().all(|attempt| is_for(batch, attempt)));
+        self.served_alone = alone.copied().collect();
     }
 
     /// Takes out what is to be written for the batches that have ended.

@@ -6,7 +6,7 @@
 use phantom_algorithms::Registry;
 use phantom_filter::{Filter, Quantity, RowQuery};
 use phantom_format::columns::Field;
-use phantom_format::jobs::{Job, Measure};
+use phantom_format::jobs::{Job, Measure, Numbers};
 use phantom_protocol::Snapshot;
 
 use super::PlannedUse;
@@ -30,23 +30,48 @@ pub fn check(
     if let Some(query) = algorithms.edge_query(job) {
         RowQuery::bind(&query, &snapshot.row_fields())?;
     }
-    for measure in Measure::parts(&algorithms.measures(job)) {
-        let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
-        let quantity = Quantity::parse(&measure).map_err(describe)?;
-        refuse_doubtful_id(quantity.columns().contains("id"), snapshot)?;
-        if !reads_a_result(quantity.columns(), uses, &fields)? {
-            quantity.bind(&fields, &snapshot.edge_fields).map_err(describe)?;
-            continue;
-        }
-        // A node knows no grants, so its refusal would list the closed columns too.
-        let is_stored = |name: &String| snapshot.edge_fields.iter().any(|field| field.name == *name);
-        if let Some(name) = quantity.edge_columns_in(&[]).iter().find(|name| !is_stored(name)) {
-            return Err(format!(
-                "there is no edge column `{name:.200}`; `phantom graphs` lists them, and a vertex's begins with `self.` or `other.`"
-            ));
-        }
+    if let Some(rows) = algorithms.rows(job) {
+        let names = rows.vertex_columns()?;
+        refuse_doubtful_id(names.contains("id"), snapshot)?;
+        let has_results = reads_a_result(names.iter().map(String::as_str), uses, &fields)?;
+        let is_unknown = |name: &str| has_results && fields.iter().all(|field| field.name != name);
+        rows.bind(job.edge_where.as_deref(), &snapshot.row_fields(), &fields, is_unknown)?;
     }
-    Ok(())
+    let measures = algorithms.measures(job);
+    let parts = Measure::parts(&measures);
+    let checked: Vec<_> =
+        parts.iter().map(|part| check_measure(part, uses, snapshot, &fields)).collect::<Result<_, _>>()?;
+    // A measure over rows has a part for each of its roles, and all of those have one type.
+    let mut rest = &checked[..];
+    let type_of = |measure: &Measure| {
+        let roles = measure.rows.as_ref().map_or(1, |rows| rows.roles.len());
+        *rest.split_off(..roles)?.first()?
+    };
+    algorithms.check_types(job, &Vec::from_iter(measures.iter().map(type_of)))
+}
+
+/// Returns its type, unless it reads a result.
+fn check_measure(
+    measure: &Measure,
+    uses: &[PlannedUse],
+    snapshot: &Snapshot,
+    fields: &[Field],
+) -> Result<Option<Numbers>, String> {
+    let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
+    let quantity = Quantity::parse(measure).map_err(describe)?;
+    refuse_doubtful_id(quantity.columns().contains("id"), snapshot)?;
+    if !reads_a_result(quantity.columns(), uses, fields)? {
+        let recorder = quantity.bind(fields, &snapshot.edge_fields).map_err(describe)?;
+        return Ok(Some(recorder.blank(0).numbers));
+    }
+    // A node knows no grants, so its refusal would list the closed columns too.
+    let is_stored = |name: &String| snapshot.edge_fields.iter().any(|field| field.name == *name);
+    match quantity.edge_columns_in(&[]).iter().find(|name| !is_stored(name)) {
+        Some(name) => Err(format!(
+            "there is no edge column `{name:.200}`; `phantom graphs` lists them, and a vertex's begins with `self.` or `other.`"
+        )),
+        None => Ok(None),
+    }
 }
 
 fn refuse_doubtful_id(reads_id: bool, snapshot: &Snapshot) -> Result<(), String> {

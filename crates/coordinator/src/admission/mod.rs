@@ -15,7 +15,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_algorithms::Registry;
-use phantom_api::{Error, ErrorKind, MAX_BATCH_JOBS, MAX_JOB_BYTES, Result, Submission};
+use phantom_api::{Error, ErrorKind, MAX_BATCH_JOBS, MAX_JOB_BYTES, Mention, Result, Submission};
 use phantom_format::jobs::{Id, Job, check_name};
 use phantom_protocol::{RunId, Snapshot};
 use serde_json::Value;
@@ -58,6 +58,12 @@ pub struct CheckedBatch {
     pub verdicts: Vec<Verdict>,
     /// What each of those jobs uses.
     pub uses: Vec<Vec<PlannedUse>>,
+}
+
+impl CheckedBatch {
+    pub fn mention(&self) -> Mention<'_> {
+        Mention { name: &self.graph, loaded_by: self.loaded_by.as_deref() }
+    }
 }
 
 /// Checks a batch against a snapshot, and its submitter's rights to that. It is refused whole if it is too large, if its

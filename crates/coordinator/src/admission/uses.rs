@@ -87,6 +87,11 @@ impl<'a> Resolver<'a> {
                     (UsedJob::Earlier(JobId(id)), Some(line), id.to_string())
                 }
             };
+            if line.is_some_and(|line| !self.algorithms.is_by_vertex(&line.algorithm)) {
+                return Err(format!(
+                    "`uses`: job {name} is of `rows`, whose result has no row for a vertex; use a job of `aggregate` instead"
+                ));
+            }
             let columns = line.and_then(|line| line.columns(self.algorithms));
             let columns = columns.ok_or_else(|| format!("it uses job {name}, which failed"))?;
             Ok(PlannedUse { alias: alias.clone(), job, columns })

@@ -99,8 +99,10 @@ impl Cluster {
                     jobs.quotas().allow_answer(&jobs[job], answer, self.tables.room).map(|()| answer.clone())
                 });
                 // An output that no job takes is not listed, and so is swept away.
-                if allowed.is_ok() && !self.replication.lists(output) {
-                    self.replication.add(output, snapshot, &replicas);
+                if let Ok(answer) = &allowed
+                    && !self.replication.lists(output)
+                {
+                    self.replication.add_output(output, snapshot, &answer.pieces, &replicas);
                 }
                 match allowed {
                     Ok(answer) if share.is_whole() => self.end_job(job, End::Done(output, answer)),
@@ -157,10 +159,6 @@ impl Cluster {
     fn commit_checkpoint(&mut self, run: RunId, id: PassId) {
         let record = &self.passes[id].record;
         let Some(superstep) = self.runs.take_checkpoint(run, record.closed_lanes()) else { return };
-        // An attempt that was stalled may be behind the one that stood in for it.
-        if record.checkpoint.is_some_and(|committed| committed.number > superstep) {
-            return;
-        }
         let attempt = self.runs.get(run).expect("it is running");
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let checkpoint = Checkpoint { object: run.checkpoint(superstep), width: progress.width };

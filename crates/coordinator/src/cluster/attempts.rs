@@ -10,7 +10,7 @@ use tracing::info;
 use super::Cluster;
 use super::uses::{foreign_outputs, used_outputs};
 use crate::effort::Demand;
-use crate::ids::{LoadKey, NodeId, PassId};
+use crate::ids::{LoadKey, PassId};
 use crate::like;
 use crate::membership::Need;
 use crate::placement::ByShard;
@@ -25,12 +25,18 @@ impl Cluster {
         match decision {
             Decision::StartLoad { load, replicas, memory } => self.start_load(load, replicas, memory),
             Decision::BuildLayout { snapshot, assignment, memory, spans_ring } => {
-                self.start_build(snapshot, &assignment, memory, spans_ring)
+                let mut group = Group::new(&assignment, &self.members);
+                if spans_ring {
+                    group.stand_for_ring();
+                }
+                self.start_build(snapshot, group, memory, false)
             }
             Decision::StartExport { export, assignment, writers, memory } => {
                 self.start_export(&export, &assignment, writers, memory)
             }
             Decision::DropLayout(id) => {
+                // The scheduler has other plans for these nodes than to be spares.
+                self.runs.forget_seatings_of(self.runs.layout(id).snapshot);
                 self.runs.drop_layouts_where(|layout| layout.id == id, self.members.roster(), &mut self.cx);
             }
             Decision::VacateLayout(id) => self.vacate_layout(id),
@@ -114,9 +120,14 @@ impl Cluster {
         let nodes_by_rank = group.nodes().to_vec();
         let nodes = nodes_by_rank.len();
         let (offer, offered) = like::Offer::new(self.view(), &self.loads[&key], replicas.len());
-        let copies = self.inherit_splits(&key, &nodes_by_rank);
+        let mut copies = self.copies_to_check(&offered, &nodes_by_rank);
+        for (node, splits) in self.inherit_splits(&key, &nodes_by_rank) {
+            copies.entry(node).or_default().extend(splits);
+        }
         let room = users::room(self.view());
         let load = self.loads.get_mut(&key);
+        load.numbered.take_if(|it| it.replicas.len() != replicas.len() || !offered.segments.is_empty());
+        let resumed = load.numbered.as_ref().and_then(|it| it.offer(&self.members));
         load.offered = offered;
         load.room_at_start = load.room_at_start.or(room);
         let splits = load.divide(replicas.len(), &load.cut_off.usable(group.nodes(), &self.members));
@@ -129,6 +140,7 @@ impl Cluster {
         let allowance = load.user.as_ref().map(|user| users::allowance(self.view(), user, load));
         let order = |run, peers: protocol::Peers, routes: Vec<protocol::Route>| {
             let like = offer.to_node(&peers);
+            let resumed = resumed.as_ref().map(|offer| offer(&peers));
             let splits = splits.get(&nodes_by_rank[peers.rank]);
             let may_read = splits.is_some();
             let crate::work::Hand { splits, shared: shared_splits } = splits.cloned().unwrap_or_default();
@@ -154,6 +166,7 @@ impl Cluster {
                     allowance,
                     origins: offer.origins.clone(),
                     like,
+                    resumed,
                     stored_splits,
                     copies,
                 },
@@ -171,18 +184,14 @@ impl Cluster {
         info!(%run, snapshot = load.name, nodes, "a load starts");
     }
 
-    fn start_build(&mut self, snapshot: RunId, assignment: &[NodeId], memory: u64, spans_ring: bool) {
-        let mut group = Group::new(assignment, &self.members);
-        if spans_ring {
-            group.stand_for_ring();
-        }
+    pub(super) fn start_build(&mut self, snapshot: RunId, group: Group, memory: u64, is_mending: bool) {
         let launch = Launch {
             work: Work::Layout(snapshot),
             group: Arc::new(group),
             inputs: self.inputs(snapshot, []),
             replicas: self.replication.replicas(snapshot, &self.members),
             memory,
-            progress: Progress::Layout(LayoutProgress::default()),
+            progress: Progress::Layout(LayoutProgress { is_mending, ..LayoutProgress::default() }),
         };
         let shape = &self.tables.snapshots[snapshot].shape;
         let order = |run, peers, routes| Order::Build(run, Build { snapshot: shape.clone(), peers, routes });
@@ -277,7 +286,7 @@ impl Cluster {
 
     /// The holders of a snapshot, and of other objects beside it.
     pub(super) fn inputs(&self, snapshot: RunId, others: impl IntoIterator<Item = Object>) -> Vec<ByShard> {
-        let objects = [snapshot.body(), snapshot.ids(), snapshot.rows()].into_iter().chain(others);
+        let objects = self.tables.snapshots[snapshot].shape.read_objects().into_iter().chain(others);
         objects.filter_map(|object| self.replication.holders(object)).collect()
     }
 }

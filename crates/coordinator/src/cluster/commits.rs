@@ -25,20 +25,13 @@ impl Cluster {
         }
         let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the
-        // consequence. A stalled attempt's reports are heard when it goes on.
-        let is_stalled = self.runs.get(run).is_some_and(|attempt| attempt.is_stalled());
-        let bad_disk = match &event {
-            Event::Failed(Fault::Disk(address, reason))
-            | Event::Hindered(Fault::Disk(address, reason), _)
-                if !is_stalled =>
-            {
-                Some((address.clone(), reason.clone()))
+        // consequence.
+        let mut bad_disk = None;
+        if let Event::Failed(fault) | Event::Hindered(fault, _) = &event {
+            self.note_refusal(node, fault);
+            if let Fault::Disk(address, reason) = fault {
+                bad_disk = Some((address.clone(), reason.clone()));
             }
-            _ => None,
-        };
-        match &event {
-            Event::Failed(fault) | Event::Hindered(fault, _) if !is_stalled => self.note_refusal(node, fault),
-            _ => {}
         }
         if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
@@ -50,9 +43,10 @@ impl Cluster {
                 (Work::Sum(id), Milestone::Failed(fault)) => self.on_sum_fault(run, id, &fault),
                 (work, Milestone::Failed(fault)) => self.on_fault(run, work, node, &fault),
                 (work, Milestone::Hindered(fault)) => self.on_hindrance(run, work, &fault),
-                (Work::Load(_), Milestone::Topology(bytes)) => {
+                (_, Milestone::Topology(bytes) | Milestone::Needs(bytes)) => {
                     self.runs.lower_promise(run, bytes, &mut self.cx)
                 }
+                (Work::Load(key), Milestone::Numbered) => self.note_numbering(run, &key),
                 (Work::Load(key), Milestone::Stored) => self.note_stored_snapshot(run, &key),
                 (Work::Load(key), Milestone::Hung) => self.on_hung_input(run, &key),
                 (Work::Load(key), Milestone::Complete) => {
@@ -81,7 +75,7 @@ impl Cluster {
     pub(super) fn commit_load(&mut self, run: RunId, key: &LoadKey) {
         // A snapshot of that name which seemed lost may have come back meanwhile, and is then not replaced.
         let load = &self.loads[key];
-        if let Ok(namesake) = self.tables.snapshots.named(&load.name) {
+        if let Ok(namesake) = self.tables.snapshots.named(load.full_name()) {
             let id = namesake.id();
             let made = Definition::of_load(load);
             let is_back = snapshots::is_durable(self.view(), id);
@@ -94,7 +88,7 @@ impl Cluster {
                 Ok(()) => {}
             }
         }
-        let lost = self.tables.snapshots.named(&self.loads[key].name).ok().map(|lost| lost.id());
+        let lost = self.tables.snapshots.named(self.loads[key].full_name()).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         let stored = self.loads.get_mut(key).stored.take();
         let (run, summary) = match (&attempt.progress, &stored) {
@@ -116,6 +110,7 @@ impl Cluster {
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
         self.replication.add_snapshot(&record, &attempt.replicas);
         self.tables.snapshots.insert(record, &mut self.cx);
+        self.note_namesakes(&load.name);
         self.release_splits(splits);
         load.tickets().iter().for_each(|ticket| self.note_outcome(Some(ticket), Ok(run.0.to_string())));
         self.stamp();

@@ -1,6 +1,6 @@
-//! Ends a load that was interrupted after all of it was stored, which is the last fifth of its time.
+//! What a load keeps of an attempt that is interrupted: its ids, or the whole snapshot if that was stored.
 //!
-//! The next attempt only brings that snapshot back to two copies on the nodes that are left. Its layout is left to the jobs.
+//! In the latter case the next attempt only brings that snapshot back to two copies on the nodes that are left. Its layout is left to the jobs.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,9 +14,20 @@ use crate::ids::{LoadKey, NodeId};
 use crate::membership::Standing;
 use crate::placement;
 use crate::runs::{Group, Launch, LoadProgress, Progress, Work};
-use crate::work::StoredSnapshot;
+use crate::work::{NumberedAttempt, StoredSnapshot};
 
 impl Cluster {
+    pub(super) fn note_numbering(&mut self, run: RunId, key: &LoadKey) {
+        let attempt = self.runs.get(run).expect("it has just reported");
+        let Some(numbered) = attempt.numbered() else { return };
+        info!(%run, "a load has numbered its vertices");
+        let numbered =
+            NumberedAttempt { run, numbered: numbered.clone(), replicas: attempt.replicas.clone() };
+        if self.loads.get_mut(key).numbered.replace(numbered).is_some() {
+            self.replication.request_all_listings();
+        }
+    }
+
     pub(super) fn note_stored_snapshot(&mut self, id: RunId, key: &LoadKey) {
         let attempt = self.runs.get(id).expect("it has just reported");
         let replicas = attempt.replicas.clone();
@@ -52,7 +63,8 @@ impl Cluster {
         let holders = stored.possible_holders.iter().map(among_nodes).collect();
         let replicas = placement::replicas(&holders, self.members.storing_ring(), self.members.copies());
         let is_at_hand = stored.replicas.iter().all(|holders| !among_nodes(holders).is_empty())
-            && replicas.iter().flatten().all(|node| nodes.contains(node));
+            && replicas.iter().flatten().all(|node| nodes.contains(node))
+            && self.has_inherited_segments(key);
         let record = self.loads[key].snapshot(stored.id, &stored.summary, self.cx.now());
         let mut copies: BTreeMap<_, Vec<_>> = self.inherit_splits(key, group.nodes());
         if !is_at_hand || self.loads[key].splits.iter().ne(record.splits.iter().copied()) {

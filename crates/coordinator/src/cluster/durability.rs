@@ -1,7 +1,7 @@
 //! The one way to a commit: nothing is confirmed until all that is needed to read it would survive any one machine or rack.
 //!
 //! An attempt chose its replicas when it began. If a second rack has come up since, or one of them has found its copy damaged,
-//! the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits. If those have lost a copy, the
+//! the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits and segments. If those have lost a copy, the
 //! commit is *held* until repair has made another. So it is while no keeper has room for the commit itself, and until
 //! a second rack that [rests](super::refusals) has been tried.
 
@@ -9,12 +9,10 @@ use std::collections::BTreeSet;
 
 use phantom_protocol::RunId;
 use phantom_storage::Object;
-use tracing::{info, warn};
+use tracing::info;
 
 use super::Cluster;
 use crate::ids::NodeId;
-use crate::queries::presence::Presence;
-use crate::replication::Survey;
 use crate::runs::{Attempt, Work};
 use crate::tables::bytes_of_write;
 
@@ -48,13 +46,11 @@ impl Cluster {
         }
     }
 
-    /// Tries the commits again that are held. That of a stalled attempt waits until the attempt goes on.
+    /// Tries the commits again that are held.
     pub(super) fn review_held_commits(&mut self) {
         for run in std::mem::take(&mut self.held_commits) {
-            match self.runs.get(run) {
-                Some(attempt) if attempt.is_stalled() => _ = self.held_commits.insert(run),
-                Some(attempt) if attempt.awaits_commit() => self.commit_when_durable(run),
-                _ => {}
+            if self.runs.get(run).is_some_and(Attempt::awaits_commit) {
+                self.commit_when_durable(run);
             }
         }
     }
@@ -99,38 +95,8 @@ impl Cluster {
             match self.runs.get(run) {
                 None => {}
                 Some(Attempt { work: Work::Load(_), .. }) => self.runs.note_spoilt(run),
-                // It cannot be rerouted, and another attempt stands in for it.
-                Some(it) if it.is_stalled() => self.runs.stop(run, self.members.roster(), &mut self.cx),
                 Some(_) => self.store_again(run),
             }
-        }
-    }
-
-    /// Gives up the origins of each snapshot that lacks nothing else, once no holder is waited for. They only spare a later load
-    /// some reading.
-    pub(super) fn write_off_lost_origins(&mut self) {
-        let view = self.view();
-        let members = view.members;
-        if members.doubt_about_catalogue().is_some()
-            || members.expects_copies()
-            || view.tables.room.is_exhausted
-        {
-            return;
-        }
-        let is_lost = |id: &RunId| {
-            view.presence(&mut Survey::default(), [id.origins()]) > Presence::Away
-                && !view.replication.lacks_shards(*id)
-        };
-        let lost = Vec::from_iter(view.tables.snapshots.iter().map(|snapshot| snapshot.id()).filter(is_lost));
-        let Self { tables, replication, members, cx, .. } = self;
-        for id in lost {
-            let snapshot = &tables.snapshots[id].graph.name;
-            warn!(
-                snapshot,
-                "the origins of a snapshot's rows are lost, so a load like it will read all its files"
-            );
-            tables.snapshots.forget_origins(id, cx);
-            replication.discard(id.origins(), members.roster(), cx);
         }
     }
 
@@ -156,7 +122,8 @@ impl Cluster {
             Work::Pass(id) => vec![self.passes[*id].record.snapshot.ids()],
             Work::Sum(id) => vec![self.tables.jobs[*id].snapshot.ids()],
             Work::Load(key) if attempt.is_complete() => {
-                self.loads[key].splits.iter().map(|it| it.object()).collect()
+                let load = &self.loads[key];
+                load.splits.iter().map(|it| it.object()).chain(load.offered.objects()).collect()
             }
             _ => Vec::new(),
         };

@@ -248,16 +248,12 @@ impl Cluster {
         }
     }
 
-    /// Fails the jobs that await a load of the last leader's, whose name has gone to this one. The operator may yet take it
-    /// back from a user, whose load therefore fails nobody else's jobs.
+    /// Fails the jobs that await a load of the last leader's, whose name has gone to this one.
     pub(super) fn fail_jobs_of_displaced_loads(&mut self, load: &Load) {
         let jobs = &self.tables.jobs;
         let is_displaced = |job: &&JobRecord| {
             let batch = jobs.batch_of(job);
-            job.awaits_load
-                && batch.graph == load.name
-                && !load.serves(batch)
-                && (load.user.is_none() || job.line.user == load.user)
+            job.awaits_load && batch.snapshot_name() == load.full_name() && !load.serves(batch)
         };
         for id in Vec::from_iter(jobs.open().filter(is_displaced).map(|job| job.id)) {
             let difference =

@@ -8,9 +8,10 @@ use crate::membership::Duty;
 use crate::runs::Work;
 
 impl Cluster {
-    /// Panics if an attempt or a layout relies on a node for more than its standing allows.
+    /// Panics if an attempt or a layout relies on a node for more than its standing allows, or if segments are miscounted.
     pub(super) fn check_invariants(&self) {
         self.members.check_invariants();
+        self.replication.check_segments(self.tables.snapshots.iter());
         let assert_kept = |nodes: &[NodeId], duty: Duty, work: &Work| {
             for &node in nodes {
                 let standing = self.members.standing(node);

@@ -12,6 +12,7 @@ use tracing::info;
 use super::Cluster;
 use super::early_jobs::EarlyBatch;
 use crate::admission::{CheckedBatch, Verdict, outdated, shorten};
+use crate::ids::Name;
 use crate::queries::reruns::{self, Rerun};
 use crate::queries::{jobs, results, snapshots, users};
 use crate::tables::no_room;
@@ -39,13 +40,14 @@ impl Cluster {
             user,
             ..
         } = checked;
-        let load = self.loads.named(&graph);
+        let name = Name { loader: loader.as_deref(), text: &graph };
+        let load = self.loads.named(name);
         let (snapshot, input, proof) = match load {
             Some(load) => (load.id, Some(load.input.clone()), load.asked.proof),
             None => self
                 .tables
                 .snapshots
-                .named(&graph)
+                .named(name)
                 .map(|snapshot| (snapshot.id(), snapshot.input.clone(), snapshot.origin.proof))?,
         };
         let load = load.map(|load| load.key.clone());

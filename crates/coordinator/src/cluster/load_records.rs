@@ -2,12 +2,12 @@
 //!
 //! An accepted load has a [`LoadRecord`] until it ends. To the next leader it is [interrupted]: it is listed and can be cancelled,
 //! and it goes on when any of its clients asks again. The jobs that await it then go with it, whatever rows its files hold by then.
-//! If no client asks for one of the operator's, the leader [does so itself](crate::resumption).
+//! If no client asks, the leader [does so itself](crate::resumption).
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_api::Error;
+use phantom_api::{Error, LoadRequest};
 use phantom_ingest::Source;
 use phantom_protocol::RunId;
 
@@ -20,15 +20,21 @@ use crate::work::Load;
 
 /// A record has the versions of only as many tables as have paths of so many bytes in all.
 const MOST_PATH_BYTES: usize = 64 << 10;
-/// It has the request only if that is no longer than this.
+/// It has the request only if that is no longer than this, or a quarter of it if it is a user's.
 const MOST_BODY_BYTES: usize = 256 << 10;
 /// How long a new leader leaves it to a load's client to ask again.
 const LEFT_TO_CLIENT: Duration = Duration::from_secs(60);
 
-/// A user's request is not kept, since each server checks its paths against its own roots.
+/// The field of a body that says who asked. No client can send it.
+const ASKER: &str = "user";
+
 pub(super) fn body_of(request: &Request) -> Option<serde_json::Value> {
-    let body = request.load.user.is_none().then(|| serde_json::json!(request.load));
-    body.filter(|body| body.to_string().len() <= MOST_BODY_BYTES)
+    let mut body = serde_json::json!(request.load);
+    if let Some(user) = &request.load.user {
+        body[ASKER] = user.as_str().into();
+    }
+    let most = if request.load.user.is_some() { MOST_BODY_BYTES / 4 } else { MOST_BODY_BYTES };
+    (body.to_string().len() <= most).then_some(body)
 }
 
 impl Cluster {
@@ -38,7 +44,9 @@ impl Cluster {
             return Vec::new();
         }
         let request = |record: &LoadRecord| {
-            let load = serde_json::from_value(record.body.clone()?).ok()?;
+            let mut body = record.body.clone()?;
+            let user = body.as_object_mut()?.remove(ASKER).map(serde_json::from_value).transpose().ok()?;
+            let load = LoadRequest { user, ..serde_json::from_value(body).ok()? };
             let first = record.requests.first()?;
             Some(Request { load, fingerprint: first.request.clone(), ticket: first.ticket.clone() })
         };
@@ -89,7 +97,7 @@ impl Cluster {
                 }
             }
         }
-        let earlier = interrupted::named(self.view(), &load.name, load.user.as_deref());
+        let earlier = interrupted::named(self.view(), load.full_name());
         for id in Vec::from_iter(earlier.map(|record| record.id)) {
             self.tables.loads.take(id, &mut self.cx);
         }

@@ -1,13 +1,14 @@
 //! What clients ask of loads and snapshots. The checks are in [`queries`](crate::queries).
 
-use phantom_api::{Error, ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, Mention, Result};
 use phantom_layout::Mirroring;
 use phantom_protocol::{Awaited, RunId};
 
 use super::Cluster;
 use crate::definition::Definition;
-use crate::ids::LoadKey;
+use crate::ids::{LoadKey, Name};
 use crate::membership::Suspect;
+use crate::names;
 use crate::queries::{interrupted, snapshots, users};
 use crate::rights;
 use crate::runs::Work;
@@ -29,7 +30,11 @@ impl Cluster {
         if !interrupted::displaces_namesake(self.view(), request) {
             snapshots::check_may_take_name(self.view(), name, user, Some(&asked))?;
         }
-        if for_owner.is_some() || interrupted::named(self.view(), name, user).next().is_some() {
+        let is_interrupted =
+            interrupted::named(self.view(), Name { loader: user, text: name }).next().is_some();
+        let has_namesakes =
+            user.is_none() && self.tables.snapshots.namesakes(name).any(|it| it.graph.user.is_some());
+        if for_owner.is_some() || is_interrupted || has_namesakes {
             self.check(super::Access::Write)?;
         }
         if self.tables.room.is_exhausted {
@@ -39,9 +44,6 @@ impl Cluster {
             users::allow_load(self.view(), user, name, planned.source.bytes())?;
             users::allow_columns(self.view(), user, &planned.source)?;
             snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
-        }
-        if request.load.user.is_none() {
-            self.take_name_from_users(&request.load.name)?;
         }
         let former_input = planned.former_fingerprint.loaded_by(request.load.user.as_deref());
         let mut load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
@@ -53,47 +55,50 @@ impl Cluster {
         // What the last leader knew of those jobs is gone.
         let sweeps = if awaited.is_some() { f64::INFINITY } else { 0.0 };
         self.loads.insert(Load { awaited, sweeps, body, ..load });
+        self.note_namesakes(name);
         self.record_loads();
         self.cx.wake_scheduler();
         Ok(())
     }
 
-    /// Frees a name for the operator, whose load could otherwise be stopped by anyone who guessed it. A user's load of that
-    /// name fails. A user's snapshot is renamed, and keeps its data and its jobs.
-    fn take_name_from_users(&mut self, name: &str) -> Result<()> {
-        if let Some(key) = self.loads.named(name).map(|load| load.key.clone()) {
-            let reason = format!("the operator has taken the name {name}; load yours under another");
-            self.fail_load(&key, ErrorKind::Conflict.because(reason));
+    /// If the operator has this name, users' snapshots of that name are from now on removed only by naming their users.
+    pub(super) fn note_namesakes(&mut self, text: &str) {
+        let name = Name { loader: None, text };
+        if self.loads.named(name).is_some() || self.tables.snapshots.named(name).is_ok() {
+            self.tables.snapshots.note_namesake_of_operator(text, &mut self.cx);
         }
-        while let Some(id) =
-            self.tables.snapshots.named(name).ok().filter(|it| it.graph.user.is_some()).map(|it| it.id())
-        {
-            self.check(super::Access::Write)?;
-            self.move_aside(id);
-        }
-        Ok(())
     }
 
     /// Renames a snapshot whose name goes to a load.
     pub(super) fn move_aside(&mut self, id: RunId) {
         /// This leaves room for the ending in the longest name that the server takes.
         const STEM_BYTES: usize = 100;
-        let name = &self.tables.snapshots[id].graph.name;
+        let Name { loader, text: name } = self.tables.snapshots[id].full_name();
         let stem = &name[..name.floor_char_boundary(STEM_BYTES)];
-        let is_free =
-            |name: &String| self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none();
+        let is_free = |text: &String| {
+            let name = Name { loader, text };
+            self.tables.snapshots.named(name).is_err() && self.loads.named(name).is_none()
+        };
         let renamed =
             (1..).map(|number| format!("{stem}-moved-{number}")).find(is_free).expect("some name is free");
         tracing::warn!(name, renamed, "a snapshot gives up its name to a load");
         self.tables.snapshots.rename(id, renamed, &mut self.cx);
     }
 
-    pub fn cancel_load(&mut self, name: &str, user: Option<&str>) -> Result<()> {
+    pub fn cancel_load<'n>(&mut self, mention: impl Into<Mention<'n>>, user: Option<&str>) -> Result<()> {
+        let mention = mention.into();
+        let view = self.view();
+        let name = match names::meant(view, user, mention) {
+            Err(error) if user.is_none() => return Err(error),
+            meant => meant.ok().filter(|name| user.is_none() || name.loader == user),
+        };
+        let earlier =
+            name.into_iter().flat_map(|name| interrupted::named(view, name)).map(|it| it.id).collect();
+        let open = name.and_then(|name| view.loads.named(name)).map(|load| load.key.clone());
+        let name = mention.name;
         let error = ErrorKind::Conflict.because(format!("the load of {name} was cancelled"));
-        let earlier = interrupted::named(self.view(), name, user).map(|record| record.id).collect();
         let was_interrupted = self.fail_interrupted_loads(earlier, &error);
-        let load = self.loads.named(name).filter(|load| user.is_none() || load.user.as_deref() == user);
-        match load.map(|load| load.key.clone()) {
+        match open {
             Some(key) => self.fail_load(&key, error),
             None if was_interrupted => {}
             None => {
@@ -116,6 +121,10 @@ impl Cluster {
     pub(super) fn close_load(&mut self, key: &LoadKey) -> Load {
         let load = self.loads.remove(key);
         self.tables.loads.take(load.id, &mut self.cx);
+        if load.losses > 0 && load.numbered.is_some() {
+            // That finds the ids of an earlier attempt.
+            self.replication.request_all_listings();
+        }
         load
     }
 
@@ -132,13 +141,23 @@ impl Cluster {
     }
 
     /// Removes a snapshot, or cancels its load if that has not ended.
-    pub fn remove_graph(&mut self, name: &str, user: Option<&str>) -> Result<()> {
-        let is_known = rights::to_name(self.view(), user, name).is_ok()
-            || interrupted::named(self.view(), name, user).next().is_some();
-        if self.tables.snapshots.named(name).is_err() && is_known {
-            return self.cancel_load(name, user);
+    pub fn remove_graph<'n>(&mut self, mention: impl Into<Mention<'n>>, user: Option<&str>) -> Result<()> {
+        let mention = mention.into();
+        let view = self.view();
+        let meant = names::meant(view, user, mention)?;
+        let is_loading =
+            view.loads.named(meant).is_some() || interrupted::named(view, meant).next().is_some();
+        if self.tables.snapshots.named(meant).is_err() && is_loading {
+            return self.cancel_load(mention, user);
         }
-        let (snapshot, _) = rights::named(self.view(), user, name)?;
+        let (snapshot, _) = rights::named(view, user, meant)?;
+        let name = mention.name;
+        let is_unasked = user.is_none() && mention.loaded_by.is_none() && snapshot.has_had_namesake;
+        if let Some(loader) = meant.loader.filter(|_| is_unasked) {
+            return Err(ErrorKind::NotFound.because(format!(
+                "there is no snapshot {name} of yours; to remove that of the user {loader}, say `--loaded-by {loader}`"
+            )));
+        }
         if !snapshot.may_be_removed_by(user) {
             let reason = format!("only the operator, or the user who loaded it, may remove snapshot {name}");
             return Err(ErrorKind::Forbidden.because(reason));
@@ -165,9 +184,11 @@ impl Cluster {
 
     pub(super) fn remove_snapshot(&mut self, id: RunId) {
         self.drop_layouts_of(id);
-        for object in id.all_series().into_iter().filter(|&object| object != id.ids()) {
-            self.replication.discard(object, self.members.roster(), &mut self.cx);
+        if !self.tables.snapshots[id].inherited.is_empty() {
+            self.replication.discard(id.body(), self.members.roster(), &mut self.cx);
         }
+        self.release_segments(id);
+        self.replication.note_removal(id, self.members.roster(), &mut self.cx);
         self.release_splits(self.tables.snapshots[id].splits.clone());
         self.tables.snapshots.mark_removed(id, &mut self.cx);
         self.release_ids(id);

@@ -6,7 +6,8 @@
 //! - [`jobs`], [`loads`] and [`administration`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures, and [`stocks`]: what they list of their disks;
-//! - [`standings`]: the attempts that a node's new standing stops, and [`hedge`]: those that a silent node stalls;
+//! - [`standings`]: the attempts that a node's new standing stops, and [`patience`]: when a silent node is given up;
+//! - [`seats`]: mending the layouts that those have broken;
 //! - [`crashes`]: what was running when a node failed;
 //! - [`departures`]: drains, and when a node may leave;
 //! - [`losses`]: the end of a wait for machines that are down;
@@ -40,10 +41,10 @@ mod early_jobs;
 mod exports;
 mod faults;
 mod grants;
-mod hedge;
 mod history;
 mod invariants;
 mod jobs;
+mod load_faults;
 mod load_records;
 mod loads;
 mod losses;
@@ -57,6 +58,8 @@ mod refusals;
 mod repeated_loads;
 mod restarts;
 mod restless;
+mod seats;
+mod segments;
 mod sides;
 mod slow;
 mod splits;
@@ -142,6 +145,7 @@ pub struct Cluster {
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
     needing_slow_nodes: BTreeSet<Need>,
+    told_routes: Option<whereabouts::ToldRoutes>,
 }
 
 impl Cluster {
@@ -173,6 +177,7 @@ impl Cluster {
             history,
             replication: Replication::default(),
             loads: Loads::new(term, rows.splits),
+            told_routes: None,
             passes: Passes::default(),
             parsed: Parsed::default(),
             dependants: Dependants::default(),
@@ -272,8 +277,9 @@ impl Cluster {
         self.record_loads();
         self.record_splits();
         self.review_stall();
-        self.consider_hedging();
+        self.consider_bypassing();
         self.reconcile_standings();
+        self.prepare_seats();
         self.review_held_commits();
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
@@ -322,6 +328,7 @@ impl Cluster {
         if is_settled && !self.tables.room.is_exhausted && self.cx.take_wakeup() {
             self.reroute_passes();
             self.call_off_moves_to_lost_layouts();
+            self.mend_layouts();
             self.start_sums();
             // A piece that must be computed again may use other jobs' results.
             self.release_dependants();
@@ -329,6 +336,7 @@ impl Cluster {
             self.act_restlessly();
             let mut round = Round::default();
             loop {
+                self.mend_layouts();
                 let Self {
                     algorithms, cx, tables, members, replication, loads, passes, exports, runs, ..
                 } = self;
@@ -386,7 +394,9 @@ impl Cluster {
         let left_splits = self.loads.left_splits.iter().flat_map(|record| &record.splits);
         left_splits.for_each(|(_, split)| self.replication.hold(split));
         for job in self.tables.jobs.all().flat_map(JobRecord::with_former) {
-            job.stored_objects().for_each(|object| self.replication.add(object, job.snapshot, &[]));
+            let pieces = job.output().map_or(&[][..], |(_, answer)| &answer.pieces);
+            job.stored_objects()
+                .for_each(|object| self.replication.add_output(object, job.snapshot, pieces, &[]));
         }
     }
 

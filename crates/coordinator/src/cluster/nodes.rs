@@ -1,7 +1,5 @@
 //! What nodes say, and what is recorded when one joins or fails.
 
-use std::collections::BTreeSet;
-
 use phantom_protocol::{DiskState, Hello, NodeHello, Order, Report};
 use phantom_transport::Address;
 
@@ -60,16 +58,16 @@ impl Cluster {
         let Some(node) = self.members.roster().node_of(session) else { return };
         self.members.note_sign_of_life(node);
         self.history.note_touch(&self.members.roster().process(node).id, self.cx.now());
-        if self.members.bypassed().contains(&node) {
-            self.call_off_hedge();
-        }
         match report {
             Report::Heartbeat(vitals) => {
                 self.history.note_clock(&self.members.roster().process(node).id, vitals.clock);
                 self.members.note_vitals(node, vitals);
                 self.on_disk_state(node, vitals.disk);
             }
-            Report::Processor { used, period } => self.activity.usage.add(used, period),
+            Report::Processor { used, sent, period } => {
+                self.activity.usage.add(used, period);
+                self.activity.note_sent(sent);
+            }
             Report::Measured(resource, round, speed) => self.members.note_speed(node, resource, round, speed),
             Report::Run(run, event) => self.on_run_event(run, node, event),
             Report::Stock(stock, fault) => self.on_repair_done(node, &stock, fault),
@@ -127,6 +125,7 @@ impl Cluster {
         }
         let node = self.members.join(session, hello, &self.tables.root, &mut self.cx);
         self.consider_holding_back(node);
+        self.note_seats(node, &hello.seats);
         self.cx.send(session, Order::Time(self.cx.timestamp()));
         if self.tables.root.learn_from(hello, &mut self.cx) {
             self.revoke_everything();
@@ -152,18 +151,14 @@ impl Cluster {
             self.note_failure_to_store(node);
         }
         let repeats = self.runs.count_failure(node);
-        let was_bypassed = self.members.bypassed().contains(&node);
-        let bypassed = if was_bypassed { self.settle_hedge() } else { BTreeSet::new() };
         let was_withholding = self.members.withholds(node);
-        self.members.note_failure(node, was_bypassed, repeats);
+        self.members.note_failure(node, repeats);
         self.members.pause(SETTLING);
         self.replication.remove_node(node, was_withholding);
         self.review_history();
         // At once, since the node may join again within the same event.
         self.reconcile_standings();
         self.members.tie_to_incident(node);
-        // A machine that was bypassed fails as one, or the rest of it would be given work again.
-        bypassed.into_iter().for_each(|other| self.fail_node(other));
     }
 
     fn on_disk_state(&mut self, node: NodeId, state: DiskState) {

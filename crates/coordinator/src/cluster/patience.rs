@@ -7,12 +7,35 @@ use phantom_protocol::Order;
 use phantom_transport::Address;
 
 use super::Cluster;
+use super::standings::is_load_on;
 use crate::ids::NodeId;
 use crate::membership::Stake;
 use crate::runs::{Attempt, Work};
 use crate::scheduler::{Measurements, Shape};
 
+/// Among punctual nodes, one that falls silent has most likely failed. So passes give it up at this part of the price, if that
+/// comes before the failure timeout. A night of 16 s would otherwise take half as long again (`journal/slow-or-dead.md`).
+const PART_OF_THE_PRICE: u32 = 4;
+
 impl Cluster {
+    /// Goes on without machines that are silent before they count as failed, if the work is quick to do again.
+    pub(super) fn consider_bypassing(&mut self) {
+        let Some((silent, silence)) = self.members.silent_machines() else { return };
+        let is_load = |attempt: &Attempt| is_load_on(attempt, &silent);
+        let is_doomed = |attempt: &Attempt| attempt.group.overlaps(&silent) || is_load(attempt);
+        // A load is stopped only once the silence is as long as the work before it.
+        let is_worth_it = |&node: &NodeId| match self.runs.attempts().any(is_load) {
+            true => silence >= self.members.price(&self.stake_in(node, is_load), silence),
+            false => silence * PART_OF_THE_PRICE >= self.members.price(&self.stake_in_silent(node), silence),
+        };
+        let has_work = self.runs.attempts().any(|attempt| is_load(attempt) || attempt.pass().is_some());
+        if has_work && silent.iter().all(is_worth_it) {
+            self.stop_for_fault(is_doomed);
+            self.reroute_around(&silent);
+            self.members.bypass(silent);
+        }
+    }
+
     /// Fails a node that the leader has not heard for a failure timeout, unless its work should wait.
     pub(super) fn on_unheard(&mut self, node: NodeId) {
         let stake = self.stake_in_silent(node);
@@ -45,28 +68,47 @@ impl Cluster {
         self.stake_in(node, |attempt| attempt.pass().is_none() || attempt.group.overlaps(&[node]))
     }
 
+    /// How long it takes to build a layout that some of a node's attempts run on, or are building.
+    pub(super) fn time_to_build(&self, node: NodeId, counts: impl Fn(&Attempt) -> bool) -> Duration {
+        let time = |attempt: &Attempt| {
+            let layout = attempt.layout().map(|id| self.runs.layout(id));
+            let snapshot = match attempt.work {
+                Work::Layout(snapshot) => snapshot,
+                _ => layout?.snapshot,
+            };
+            let shape =
+                Shape::of(self.view(), snapshot, attempt.group.nodes()).without_stragglers(self.view());
+            let modelled = Duration::from_secs_f64(Measurements::default().seconds_to_form(shape));
+            Some(modelled.max(layout.map_or(Duration::ZERO, |layout| layout.building)))
+        };
+        let own = self.runs.attempts().filter(|attempt| attempt.group.overlaps(&[node]) && counts(attempt));
+        own.filter_map(time).max().unwrap_or_default()
+    }
+
     /// What it would undo of some attempts to do without a node.
     pub(super) fn stake_in(&self, node: NodeId, counts: impl Fn(&Attempt) -> bool) -> Stake {
         let now = self.cx.now();
-        let mut stake = Stake::default();
+        let has_layout = |attempt: &Attempt| attempt.pass().is_some() || attempt.is_mending();
+        let building = self.time_to_build(node, |attempt| has_layout(attempt) && counts(attempt));
+        let successor_since = self.runs.successor_since(node);
+        let mut stake = Stake {
+            // A node whose seat a spare has taken is a spare when it returns.
+            rebuilding: building * if successor_since.is_some() { 1 } else { 2 },
+            awaits_spare: successor_since.is_some_and(|since| now < since + building),
+            ..Stake::default()
+        };
         let mut passes = Vec::new();
         for attempt in self.runs.attempts().filter(|attempt| counts(attempt)) {
             let age = now - attempt.started_at;
             let is_member = attempt.group.overlaps(&[node]);
             match attempt.work {
                 Work::Load(_) if is_member || attempt.replicas.iter().flatten().any(|&it| it == node) => {
-                    stake.unsaved = stake.unsaved.max(age);
+                    stake.unsaved = stake.unsaved.max(attempt.unsaved_time(now));
                 }
                 Work::Layout(_) if is_member => stake.unsaved = stake.unsaved.max(age),
                 Work::Pass(id) if is_member => {
                     let Some(pass) = self.passes.get(id) else { continue };
                     passes.push(age.min(now - pass.saved_at));
-                    let shape = Shape::of(self.view(), pass.record.snapshot, attempt.group.nodes());
-                    let seconds = Measurements::default().seconds_to_form(shape);
-                    let last_time =
-                        attempt.layout().map_or(Duration::ZERO, |id| self.runs.layout(id).building);
-                    let building = Duration::from_secs_f64(seconds).max(last_time);
-                    stake.rebuilding = stake.rebuilding.max(2 * building);
                 }
                 // It would be rerouted, and begin again to store what it has computed.
                 Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {

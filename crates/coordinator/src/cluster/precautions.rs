@@ -117,6 +117,7 @@ impl Cluster {
 
     pub(super) fn forget_leaving(&mut self, node: NodeId) {
         if self.precautions.leaving.remove(&node).is_some() {
+            self.keep_seats_for(node);
             self.note_announced_stop(node);
         }
     }

@@ -10,6 +10,7 @@ use super::Cluster;
 use crate::definition::Definition;
 use crate::fingerprint::Fingerprint;
 use crate::ids::LoadKey;
+use crate::names;
 use crate::queries::interrupted;
 use crate::queries::snapshots::{self, Holder};
 use crate::source::{Planned, Request};
@@ -33,7 +34,17 @@ impl Cluster {
         let check_is_same = |made: Definition, loader: Option<&str>| {
             made.check_is_same(&Definition::of_plan(&planned, mirroring, loader))
         };
+        // A user's snapshot that the operator has made again is not in the way of the operator's other loads.
+        let taken = names::taken_for(self.view(), user, name);
+        let is_concerned = |holder: &Holder| {
+            let (made, name) = match holder {
+                Holder::Load(load) => (Definition::of_load(load), load.full_name()),
+                Holder::Snapshot(snapshot) => (Definition::of_snapshot(snapshot), snapshot.full_name()),
+            };
+            name == taken || check_is_same(made, name.loader).is_ok()
+        };
         match snapshots::repeatable(self.view(), name, user)
+            .filter(is_concerned)
             .filter(|_| !interrupted::keeps_its_name(self.view(), request))
         {
             None => self.begin_load(request, planned, mirroring).map(|()| None),
@@ -68,7 +79,8 @@ impl Cluster {
     /// Ends an earlier leader's loads that would make a `snapshot` again from this `input`, and has their jobs run on it.
     fn end_interrupted_reloads(&mut self, snapshot: RunId, input: &Fingerprint) {
         let name = self.tables.snapshots[snapshot].graph.name.clone();
-        let reloads = interrupted::named(self.view(), &name, None).filter(|load| load.input == *input);
+        let reloads = interrupted::named(self.view(), self.tables.snapshots[snapshot].full_name())
+            .filter(|load| load.input == *input);
         for id in Vec::from_iter(reloads.map(|load| load.id)) {
             self.tables.loads.take(id, &mut self.cx);
         }

@@ -1,9 +1,9 @@
 //! Gives work turns during a rolling restart.
 //!
-//! Each stop costs the layouts that the node was in. If the next comes before they are built again, nothing advances until the
-//! last machine has been restarted. A stop cannot be put off, but whoever restarts the machines waits for each to be back. So
-//! once stops have stalled the work for a while, a node that returns is [held back](Standing::HeldBack)
-//! until the others have worked without it and have saved.
+//! Each stop costs at least the node's part of its layouts. If the next comes before that is built again, nothing advances until the
+//! last machine has been restarted. A stop cannot be put off, but whoever restarts the machines waits for each to be up. So once
+//! stops have stalled the work for a while, a node that returns is *held back*: it works like any other, but shows as joining until
+//! the passes have computed and saved.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -12,15 +12,17 @@ use tracing::info;
 
 use super::Cluster;
 use crate::ids::NodeId;
-use crate::membership::Standing;
 
 /// For so long machines are restarted at their own pace. A shorter time would cost more layouts.
 const LONGEST_STALL: Duration = Duration::from_secs(6);
-/// For so long passes then compute.
-const TURN: Duration = Duration::from_secs(15);
+/// Meanwhile nothing starts for so long after a node has returned, since the next stop would throw it away.
+const NEXT_STOP: Duration = Duration::from_secs(1);
+/// Passes then compute for as long as it took to start them again, within these bounds.
+const SHORTEST_TURN: Duration = Duration::from_secs(3);
+const LONGEST_TURN: Duration = Duration::from_secs(15);
 /// No node is held back for longer after the last stop. That is also all the time that a load gets.
 const LONGEST_HOLD: Duration = Duration::from_secs(60);
-/// Work that has not started so long after a stop is waiting for something else, such as that node's memory.
+/// Work that has not started so long after a stop or a return, and keeps no seat for the node, is waiting for something else.
 const STARTING: Duration = Duration::from_secs(2);
 
 /// Stops that were announced, with no commit between them.
@@ -28,6 +30,8 @@ pub(super) struct Stall {
     began_at: Duration,
     stopped: BTreeSet<NodeId>,
     last_stop_at: Duration,
+    /// When the latest node stopped or returned.
+    last_change_at: Duration,
     /// Whether a node has stopped after another had returned. Machines that are stopped together are not held back.
     is_rolling: bool,
     turn: Turn,
@@ -37,7 +41,7 @@ pub(super) struct Stall {
 #[derive(Clone, Copy)]
 enum Turn {
     Preparing,
-    Computing { since: Duration },
+    Computing { until: Duration },
     Saving { since: Duration },
 }
 
@@ -52,36 +56,42 @@ impl Cluster {
             self.stall.take().map_or((now, BTreeSet::new()), |stall| (stall.began_at, stall.stopped));
         let is_rolling = self.members.roster().up().any(|other| stopped.contains(&other));
         stopped.insert(node);
-        self.stall = Some(Stall { began_at, stopped, last_stop_at: now, is_rolling, turn: Turn::Preparing });
+        self.stall = Some(Stall {
+            began_at,
+            stopped,
+            last_stop_at: now,
+            last_change_at: now,
+            is_rolling,
+            turn: Turn::Preparing,
+        });
     }
 
-    /// Holds back a node that has just joined, if it is the work's turn.
+    /// Holds back a node that has just joined, if it is the work's turn. If not, the next stop is probably about to come.
     pub(super) fn consider_holding_back(&mut self, node: NodeId) {
-        let is_due = |stall: &Stall| {
+        let is_of_roll = |stall: &&mut Stall| {
             stall.is_rolling
                 && self.members.committed_at() <= stall.last_stop_at
                 && stall.stopped.contains(&node)
-                && self.cx.now() >= stall.began_at + LONGEST_STALL
         };
-        if self.stall.as_ref().is_some_and(is_due) {
-            info!(
-                node = self.members.roster().process(node).id,
-                "a node is held back, so that work gets a turn"
-            );
-            self.members.hold_back(node);
+        let Some(stall) = self.stall.as_mut().filter(is_of_roll) else { return };
+        stall.last_change_at = self.cx.now();
+        if self.cx.now() < stall.began_at + LONGEST_STALL {
+            return self.members.pause(NEXT_STOP);
         }
+        info!(node = self.members.roster().process(node).id, "a node is held back, so that work gets a turn");
+        self.members.hold_back(node);
     }
 
     /// Ends the stall once the work has had its turn, or cannot use one.
     pub(super) fn review_stall(&mut self) {
-        let Some(&Stall { last_stop_at, turn, .. }) = self.stall.as_ref() else { return };
+        let Some(&Stall { last_stop_at, last_change_at, turn, .. }) = self.stall.as_ref() else { return };
         let now = self.cx.now();
         let turn = match turn {
             Turn::Preparing if self.view().running_passes().next().is_some() => {
-                Turn::Computing { since: now }
+                Turn::Computing { until: now + (now - last_stop_at).clamp(SHORTEST_TURN, LONGEST_TURN) }
             }
-            Turn::Computing { since } if now >= since + TURN => {
-                if self.members.roster().whose(|standing| standing == Standing::HeldBack).next().is_none() {
+            Turn::Computing { until } if now >= until => {
+                if !self.members.holds_back() {
                     return self.end_stall();
                 }
                 Turn::Saving { since: self.ask_all_to_save() }
@@ -89,7 +99,9 @@ impl Cluster {
             _ => turn,
         };
         let has_work = self.tables.jobs.open().next().is_some() || self.loads.iter().next().is_some();
-        let is_stuck = self.runs.attempts().next().is_none() && now >= last_stop_at + STARTING;
+        let is_stuck = self.runs.attempts().next().is_none()
+            && !self.members.awaits_silent_nodes()
+            && now >= last_change_at + STARTING;
         let is_over = matches!(turn, Turn::Saving { since } if self.has_saved(since));
         if !has_work || is_stuck || is_over || now >= last_stop_at + LONGEST_HOLD {
             self.end_stall();

@@ -7,8 +7,9 @@ use phantom_protocol::RunId;
 use tracing::warn;
 
 use super::{Cluster, REVIEW};
-use crate::membership::Need;
+use crate::membership::{Need, Stake};
 use crate::runs::{Attempt, Work};
+use crate::scheduler::seats;
 
 /// A batch whose jobs times its snapshot's edges come to this many is worth measuring every machine for.
 const HEAVY_BATCH: u64 = 1_000_000_000;
@@ -46,7 +47,7 @@ impl Cluster {
     pub(super) fn lacks_recallable_nodes(&self, Attempt { work, group, .. }: &Attempt) -> bool {
         let members = &self.members;
         let is_left_out = |&node| members.may_have_been_recalled(node) && !group.overlaps(&[node]);
-        let has_grown = group.ring_size() < members.ring().nodes().len();
+        let has_grown = group.is_outgrown(members.ring());
         let was_recalled_since = has_grown && members.ring().nodes().iter().any(is_left_out);
         let waits_first = matches!(work, Work::Load(_)) && members.expects_nodes();
         let may_recall =
@@ -84,7 +85,9 @@ impl Cluster {
         let is_idle = !has_work && self.runs.attempts().next().is_none() && self.members.ring_age() > RESTART;
         self.members.forget_forfeits(if is_idle { Duration::MAX } else { REVIEW });
         let slow = self.members.ring().nodes().iter().filter(|&&node| self.members.roster().is_slow(node));
-        let stakes = slow.map(|&node| (node, self.stake_in(node, |_| true))).collect();
+        let stake =
+            |node| Stake { spares: seats::spares_left(self.view(), node), ..self.stake_in(node, |_| true) };
+        let stakes = slow.map(|&node| (node, stake(node))).collect();
         self.members.weigh_shunning(&stakes);
         let to_save = stakes.iter().filter(|(node, stake)| self.members.take_call_to_save(**node, stake));
         let laggards = Vec::from_iter(to_save.map(|(&node, _)| node));

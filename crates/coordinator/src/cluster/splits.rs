@@ -90,12 +90,14 @@ impl Cluster {
         self.release_splits(left.into_iter().map(|(_, split)| split));
     }
 
-    /// The splits that running attempts have inherited, each with its load's haste.
-    pub(super) fn splits_in_use(&self) -> BTreeMap<Object, Haste> {
-        let running = self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_some());
-        running
-            .flat_map(|load| load.splits.inherited.iter().map(|(split, _)| (split.object(), load.haste())))
-            .collect()
+    /// The splits and the segments that running attempts have inherited. Each split has its load's haste.
+    pub(super) fn objects_in_use(&self) -> BTreeMap<Object, Haste> {
+        let mut in_use = BTreeMap::new();
+        for load in self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_some()) {
+            in_use.extend(load.splits.inherited.iter().map(|(split, _)| (split.object(), load.haste())));
+            in_use.extend(load.offered.objects().map(|object| (object, Haste::None)));
+        }
+        in_use
     }
 
     /// Credits the copies that a complete attempt has made of the splits that it inherited.

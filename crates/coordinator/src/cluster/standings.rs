@@ -10,9 +10,13 @@ impl Cluster {
     /// This follows every event. It costs nothing without news, so it also comes before whatever commits, copies or starts
     /// something in the middle of one.
     pub(super) fn reconcile_standings(&mut self) {
-        if !self.members.has_news() {
-            return;
+        // Stopping attempts is news of the nodes that were kept for their sake.
+        while self.members.has_news() {
+            self.follow_judgement();
         }
+    }
+
+    fn follow_judgement(&mut self) {
         self.cx.wake_scheduler();
         self.weigh_cuts();
         let has_changed = self.members.apply_judgement(|node| self.runs.refusals_by(node));
@@ -41,25 +45,26 @@ impl Cluster {
 
     /// Stops some attempts after a failure. If that is all of them, the epoch ends too. Layouts that were built stay.
     pub(super) fn interrupt(&mut self, is_doomed: impl Fn(&Attempt) -> bool) {
-        self.note_incident(&is_doomed);
-        self.settle_hedge();
         self.is_epoch_overdue = !self.runs.attempts().all(&is_doomed);
+        self.stop_for_fault(is_doomed);
         if !self.is_epoch_overdue {
             self.members.next_epoch(&mut self.cx);
         }
-        self.runs.stop_where(is_doomed, self.members.roster(), &mut self.cx);
         // A node that was kept for those attempts' sake must not be given their successors.
         if self.members.awaits_silent_nodes() {
             self.members.request_judgement();
         }
     }
 
+    pub(super) fn stop_for_fault(&mut self, is_doomed: impl Fn(&Attempt) -> bool) {
+        self.note_incident(&is_doomed);
+        self.runs.keep_seats_of_builds(&is_doomed, self.members.roster(), &mut self.cx);
+        self.runs.stop_where(is_doomed, self.members.roster(), &mut self.cx);
+    }
+
     /// Once nothing runs, has the nodes drop whatever the runs that a failure stopped have left on their links.
     pub(super) fn end_overdue_epoch(&mut self) {
-        if self.is_epoch_overdue
-            && self.runs.attempts().next().is_none()
-            && self.members.bypassed().is_empty()
-        {
+        if self.is_epoch_overdue && self.runs.attempts().next().is_none() {
             self.interrupt(|_| true);
         }
     }

@@ -10,7 +10,7 @@ use crate::view::View;
 
 impl Cluster {
     pub(super) fn repair(&mut self) {
-        let in_use = self.splits_in_use();
+        let in_use = self.objects_in_use();
         let awaited = self.awaited_objects();
         self.retire_nodes();
         self.reconcile_standings();
@@ -81,6 +81,6 @@ fn is_garbage(view: View, object: Object) -> bool {
     run.term() <= Term::of(view.members.epoch())
         && !view.replication.lists(object)
         && view.runs.get(run).is_none()
-        && !view.loads.iter().any(|load| load.stored.as_ref().is_some_and(|stored| stored.id == run))
+        && !view.loads.iter().any(|load| load.goes_on_from(object))
         && !view.tables.may_be_unlisted(object)
 }

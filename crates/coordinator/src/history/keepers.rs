@@ -9,7 +9,7 @@
 //! It drops only writes that are older than its base, so it does not matter how far etcd goes back. After a gap it counts for
 //! no write until it has its base. One whose disk has no room for a base is still sent the writes, but another is appointed
 //! beside it, and it counts only if no keeper has room. A write goes without a keeper only if every node has failed since it was
-//! committed. [`room`] sees to it that such a write confirms no new work.
+//! committed. [`room`] sees to it that no client has such a write confirmed.
 
 mod room;
 
@@ -69,6 +69,8 @@ pub struct Keepers {
     holdings: BTreeMap<SessionId, Holding>,
     /// For each machine, the latest stamp whose write a keeper there has had together with a base.
     recoverable: BTreeMap<String, Option<RunId>>,
+    /// The same, with or without a base.
+    taken: BTreeMap<String, Option<RunId>>,
 }
 
 /// How many steps of the tail, and the latest stamp whose write is among them.

@@ -227,6 +227,13 @@ impl History {
         self.loss().is_some_and(|loss| self.quorum.names().iter().any(|&node| !loss.callers.contains(node)))
     }
 
+    /// Whether an embedded catalogue has gone back behind this leader's own last write, of which no client was told. That is how
+    /// one that was replaced finds its successor's writes. Only a later term may give that write up for those.
+    pub fn has_been_passed_over(&self, root: &Root) -> bool {
+        let last = self.loss().and_then(|loss| Some(*loss.last_committed.as_ref()?.end()));
+        !self.is_shared && last > self.acknowledged() && last.is_some_and(|last| last.term() == root.term())
+    }
+
     /// Why no write can be acknowledged until more nodes are up, if that is so.
     pub fn doubt(&self) -> Option<&str> {
         self.doubt.as_deref()

@@ -198,9 +198,10 @@ impl History {
             )),
             Standing::Unproven(testimonies) if sets.iter().all(|set| set.have_all_spoken(testimonies)) => {
                 Some(format!(
-                    "too few machines have their disks to show that the catalogue has not gone back: {} may have gone on \
+                    "too few machines have their disks to show that the catalogue has not gone back{}: {} may have gone on \
                      alone before their disks were emptied, so start every other node that the cluster has had; if there is \
                      none, see `phantom catalogue accept-loss --help`",
+                    self.describe_step(),
                     names(&|node| testimonies[node] == Testimony::Blank)
                 ))
             }

@@ -82,6 +82,11 @@ impl Release {
         stamp.is_none() || self.keepers.is_recoverable(stamp, history.machine_to_outlast())
     }
 
+    /// Whether it is in some tail that would outlast the store. On full disks a new leader cannot tell whether that has a base.
+    pub fn is_kept(&self, stamp: Option<RunId>, history: &History) -> bool {
+        stamp.is_none() || self.keepers.is_kept(stamp, history.machine_to_outlast())
+    }
+
     /// Replaces the keepers that are gone or silent from the `candidates`, and returns the next of what each lacks.
     pub fn supply<'a>(
         &mut self,

@@ -24,7 +24,7 @@ use tracing::warn;
 use super::{Leadership, Outgoing, State};
 use crate::cluster::{Access, Cluster};
 use crate::history::{Commit, Descent, Sequel};
-use crate::sessions::receive_long;
+use crate::receiving::receive_long;
 use crate::tables::Ticket;
 
 /// For how many failure timeouts the keepers have to turn up.
@@ -122,7 +122,7 @@ impl Leadership {
                 None => Ok(()),
             };
             self.answer(Access::Status, accept).await?;
-            match self.change(|_| Ok(())).await {
+            match self.write(super::stamped(|_| Ok(()))).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && !is_repeat && is_in_doubt() => {}
                 outcome => return outcome,
             }

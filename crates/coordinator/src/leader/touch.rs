@@ -5,7 +5,7 @@ use std::io::ErrorKind::{ConnectionRefused, PermissionDenied};
 use std::time::Duration;
 
 use futures::future::join_all;
-use phantom_api::Result;
+use phantom_api::{ErrorKind, Result};
 use phantom_protocol::{Hello, Order, Report};
 use phantom_transport::Network;
 use tokio::time::{sleep, timeout};
@@ -41,6 +41,11 @@ impl Leadership {
     pub fn check_is_current(&self) -> Result<()> {
         let cluster = &self.state.lock().cluster;
         cluster.check(Access::Read)?;
+        if self.leader.may_have_a_successor() {
+            return Err(ErrorKind::Unavailable.because(
+                "this coordinator does not know the token, but has not reached etcd lately, so another may have issued it",
+            ));
+        }
         cluster.history().check_in_touch(self.started.elapsed())
     }
 

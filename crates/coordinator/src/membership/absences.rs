@@ -114,7 +114,7 @@ impl Membership {
     /// One that has gone down by itself is first given time to return.
     pub fn leaving_nodes(&self) -> Vec<NodeId> {
         let is_leaving = |&(id, node): &(NodeId, &Node)| match node.session {
-            Some(_) => node.record.draining && !self.ring.contains(id) && !self.bypassed.contains(&id),
+            Some(_) => node.record.draining && !self.ring.contains(id) && node.standing != Standing::Bypassed,
             None => {
                 let is_overdue = self.now >= node.failed_at.unwrap_or(self.took_over_at) + self.patience();
                 node.is_written_off || (is_overdue && (node.record.draining || node.is_spot()))

@@ -92,11 +92,10 @@ impl FailureDetector {
         self.is_strained
     }
 
-    /// The nodes whose heartbeat is overdue, and that have been silent for `least` or more. There are none while
-    /// overdue heartbeats are common, because then they say little.
-    pub fn overdue_nodes(&self, least: Duration, now: Duration) -> impl Iterator<Item = NodeId> {
+    /// The nodes whose heartbeat is overdue. There are none while overdue heartbeats are common, because then they say little.
+    pub fn overdue_nodes(&self, now: Duration) -> impl Iterator<Item = NodeId> {
         let is_telling = now >= self.unpunctual_until;
-        self.silent_for(least.max(self.overdue())).filter(move |_| is_telling)
+        self.silent_for(self.overdue()).filter(move |_| is_telling)
     }
 
     /// The nodes that have not been heard since `node` can last have been running, itself included.

@@ -95,12 +95,7 @@ impl Membership {
 
     /// Whether a node takes no new copies, but its copies are as good as any.
     pub fn holds_while_sitting_out(&self, node: NodeId) -> bool {
-        matches!(self.standing(node), Standing::Shunned | Standing::Quarantined | Standing::HeldBack)
-    }
-
-    /// Whether copies may be in doubt although they are where they belong.
-    pub fn doubts_its_ring(&self) -> bool {
-        !self.still_silent.is_empty()
+        matches!(self.standing(node), Standing::Shunned | Standing::Quarantined)
     }
 
     fn reach<'a>(&self, nodes: impl Iterator<Item = &'a NodeId>, spread: Spread) -> bool {

@@ -1,7 +1,7 @@
 //! What holds of the standings and the rings after every event.
 
 use super::Membership;
-use super::standing::{Duty, Standing};
+use super::standing::Duty;
 
 impl Membership {
     /// Panics if a standing does not follow from the evidence, or a ring from the standings.
@@ -12,9 +12,7 @@ impl Membership {
             let standing = node.standing;
             let rights = standing.rights();
             let alone = self.judge_alone(id, node, standing.cut_from());
-            let is_bypass_abandoned = standing == Standing::Bypassed && self.still_silent.contains(&id);
-            let follows =
-                standing == alone || (alone.rights().is_fit && rights.is_fit) || is_bypass_abandoned;
+            let follows = standing == alone || (alone.rights().is_fit && rights.is_fit);
             assert!(follows, "{id:?} is {standing:?}, and its evidence says {alone:?}");
             assert_eq!(self.ring.contains(id), rights.takes == Duty::Compute, "{id:?} is {standing:?}");
             assert_eq!(self.storing_ring.contains(id), rights.takes >= Duty::Store, "{id:?} is {standing:?}");

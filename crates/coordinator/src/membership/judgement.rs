@@ -63,15 +63,11 @@ impl Membership {
         standings.extend(ring.into_iter().map(|id| (id, Standing::Seated)));
         standings.extend(storing.into_iter().map(|id| (id, Standing::StoresOnly)));
 
-        for id in fit {
-            let is_silent = self.still_silent.contains(&id);
-            let has_failing_disk = self.roster.get(id).is_some_and(Node::has_failing_disk);
-            standings.entry(id).and_modify(|standing| match standing.rights().takes {
-                Duty::Compute if is_silent => *standing = Standing::Suspect,
-                Duty::Store if is_silent => *standing = Standing::Doubted,
-                Duty::None if is_silent || has_failing_disk => *standing = Standing::Doubted,
-                _ => {}
-            });
+        let has_failing_disk = |&id: &NodeId| self.roster.get(id).is_some_and(Node::has_failing_disk);
+        for id in fit.into_iter().filter(has_failing_disk) {
+            if standings[&id].rights().takes == Duty::None {
+                standings.insert(id, Standing::Doubted);
+            }
         }
         standings
     }
@@ -89,7 +85,6 @@ impl Membership {
             None if session.is_endangered => Standing::Endangered,
             None if self.bypassed.contains(&id) => Standing::Bypassed,
             None if node.record.draining => Standing::Draining,
-            None if session.is_held_back => Standing::HeldBack,
             None if node.is_quarantined(self.now) => Standing::Quarantined,
             None => Standing::Seated,
         }

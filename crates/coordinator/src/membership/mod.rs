@@ -27,6 +27,7 @@ mod judgement;
 mod links;
 mod node;
 mod outages;
+mod pace;
 mod patience;
 mod quarantine;
 mod readiness;
@@ -55,7 +56,7 @@ pub use self::outages::DISK_REST;
 use self::patience::Patience;
 pub use self::patience::Stake;
 pub use self::quarantine::Need;
-pub use self::roster::Roster;
+pub use self::roster::{BETWEEN_HOSTS, Roster};
 pub use self::standing::{Duty, Standing};
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -96,8 +97,6 @@ pub struct Membership {
     standards: Standards,
     /// The nodes of a machine that is silent but has not failed, while the others work on without it.
     bypassed: BTreeSet<NodeId>,
-    /// The nodes whose bypass another fault has ended, and that have neither spoken nor failed since.
-    still_silent: BTreeSet<NodeId>,
     /// Whether the nodes have had their chance to find this leader. Until then nothing counts as lost.
     is_assembled: bool,
     /// What the catalogue's history last gave as the reason that nothing can be committed.
@@ -268,7 +267,6 @@ impl Membership {
             ring_changed_at: now,
             standards: Standards::default(),
             bypassed: BTreeSet::new(),
-            still_silent: BTreeSet::new(),
             is_assembled: false,
             doubt_about_catalogue: None,
             may_be_cut_off: false,
@@ -310,6 +308,7 @@ impl Membership {
         let node = self.roster.connect(session, hello, is_used, self.now, cx);
         self.has_news = true;
         self.detector.watch(node);
+        self.note_return(node);
         cx.send(session, Order::Welcome(root.cluster(), self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
         self.tell_of_slow_nodes(session, cx);
@@ -356,15 +355,15 @@ impl Membership {
     pub fn note_sign_of_life(&mut self, node: NodeId) {
         self.detector.hear(node, self.now);
         self.has_news |= self.patience.hear(node);
-        self.has_news |= self.still_silent.remove(&node);
+        self.has_news |= self.bypassed.remove(&node);
     }
 
     /// Records that a node's session has ended. Its failures have now interrupted some piece of work `repeats` times,
     /// whatever else it has helped to commit meanwhile.
-    pub fn note_failure(&mut self, id: NodeId, was_bypassed: bool, repeats: u32) {
+    pub fn note_failure(&mut self, id: NodeId, repeats: u32) {
         let node = self.roster.node_mut(id);
         warn!(node = node.name(), "a node has failed");
-        let interrupted_work = node.duty == Duty::Compute || was_bypassed;
+        let interrupted_work = node.duty == Duty::Compute || node.standing == Standing::Bypassed;
         node.failures += 1;
         node.failed_at = Some(self.now);
         node.interruptions = repeats.max(node.interruptions + u32::from(interrupted_work));
@@ -379,7 +378,7 @@ impl Membership {
     /// Drops the evidence that holds only while a node is up.
     fn forget_session(&mut self, node: NodeId) {
         self.detector.unwatch(node);
-        self.still_silent.remove(&node);
+        self.bypassed.remove(&node);
         self.health.forget(node);
         self.patience.forget(node);
         self.cuts.remove_node(node);
@@ -410,18 +409,6 @@ impl Membership {
             warn!(node = self.roster.process(node).id, reason, "a node is left out");
             self.roster.node_mut(node).quarantine(Some(reason), self.now);
             self.has_news = true;
-        }
-    }
-
-    /// Keeps a node that has just joined out of the ring, and has it seem down, until [`Self::end_holding_back`].
-    pub fn hold_back(&mut self, node: NodeId) {
-        self.roster.node_mut(node).session.as_mut().expect("it has just joined").is_held_back = true;
-        self.has_news = true;
-    }
-
-    pub fn end_holding_back(&mut self) {
-        for session in self.roster.iter_mut().filter_map(|(_, node)| node.session.as_mut()) {
-            self.has_news |= std::mem::take(&mut session.is_held_back);
         }
     }
 
@@ -465,30 +452,6 @@ impl Membership {
     /// Notes that no run relies on these nodes any more.
     pub fn release<'a>(&mut self, nodes: impl IntoIterator<Item = &'a NodeId>) {
         nodes.into_iter().for_each(|&node| self.roster.node_mut(node).duty = Duty::None);
-    }
-
-    /// Keeps a silent machine out of the ring without ending the epoch.
-    pub fn bypass(&mut self, nodes: BTreeSet<NodeId>) {
-        let machine = nodes.first().map(|&node| self.roster.process(node).machine.as_str());
-        info!(machine, "working on without a silent machine");
-        self.release(&nodes);
-        self.bypassed = nodes;
-        self.has_news = true;
-    }
-
-    /// Relies on the nodes that were bypassed again, since one has spoken.
-    pub fn end_bypass(&mut self) {
-        for node in std::mem::take(&mut self.bypassed) {
-            self.roster.node_mut(node).duty = Duty::Compute;
-        }
-        self.has_news = true;
-    }
-
-    /// Ends a bypass although its nodes have not spoken, and returns them. That is no news: nothing is gained by giving them
-    /// work before the next judgement.
-    pub fn abandon_bypass(&mut self) -> BTreeSet<NodeId> {
-        self.still_silent.extend(&self.bypassed);
-        std::mem::take(&mut self.bypassed)
     }
 
     /// Lets nothing start for a while.

@@ -81,7 +81,7 @@ pub(super) struct Session {
     pub is_endangered: bool,
     /// Whether it has been told that it is [ready](phantom_protocol::Order::Ready).
     pub is_ready: bool,
-    /// Whether it is to wait while work has a turn in a rolling restart.
+    /// Whether the next machine is to wait while work has a turn in a rolling restart.
     pub is_held_back: bool,
     /// Why it counts as slow, if it does.
     pub slow: Option<Finding>,
@@ -185,6 +185,10 @@ impl Node {
         self.session.as_ref().is_some_and(|session| session.has_failing_disk)
     }
 
+    pub fn is_held_back(&self) -> bool {
+        self.session.as_ref().is_some_and(|session| session.is_held_back)
+    }
+
     pub fn is_hung(&self) -> bool {
         self.disk == DiskState::Hung
     }
@@ -250,9 +254,8 @@ impl Node {
         let cut = cut_from.map(|other| format!("it is cut off from {other}"));
         let danger = || session.is_endangered.then(|| "its disk has damage that it cannot mend".into());
         let absence = || match self.standing {
-            Standing::HeldBack => Some(HELD_BACK.into()),
             Standing::Unheard => Some("it is silent, and its work waits for it".into()),
-            _ => None,
+            _ => session.is_held_back.then(|| HELD_BACK.into()),
         };
         cut.or_else(absence).or_else(|| session.quarantined_for.clone()).or_else(danger)
     }
@@ -261,11 +264,14 @@ impl Node {
     pub fn status(&self, cut_from: Option<&str>) -> NodeStatus {
         NodeStatus {
             process: Process { spot: self.is_spot(), ..self.record.process.clone() },
-            state: match self.session.as_ref().filter(|_| {
-                cut_from.is_none() && !matches!(self.standing, Standing::HeldBack | Standing::Unheard)
-            }) {
+            state: match self
+                .session
+                .as_ref()
+                .filter(|_| cut_from.is_none() && self.standing != Standing::Unheard)
+            {
                 None => ProcessState::Down,
                 Some(_) if self.record.draining => ProcessState::Draining,
+                Some(session) if session.is_held_back => ProcessState::Joining,
                 Some(_) => ProcessState::Up,
             },
             slow: self.slowness(),

@@ -100,9 +100,21 @@ impl Membership {
             let is_in_the_way = |fault: &Fault| {
                 self.excuses(fault, is_load) || fault.culprit().is_some_and(|disk| self.needs_disk(disk))
             };
-            let (fault, _) = faults.find(|(fault, until)| self.now < *until && is_in_the_way(fault))?;
+            let resting = faults.find(|(fault, until)| self.now < *until && is_in_the_way(fault));
+            let fault =
+                resting.map(|(fault, _)| fault).or_else(|| self.lack_of_room().filter(|_| !is_load))?;
             Some(format!("too few machines can store: {fault}"))
         })
+    }
+
+    /// The fault of a disk that has stayed full since it failed some work, if too few others have room. What an attempt wrote goes
+    /// with it, so this is no job's doing, and jobs must not use up their attempts on it.
+    fn lack_of_room(&self) -> Option<&Fault> {
+        let full = self.roster.iter().filter(|(_, node)| !node.has_room());
+        let mut faults = full.filter_map(|(_, node)| Some(&node.session.as_ref()?.disk_fault.as_ref()?.0));
+        let fault = faults.find(|fault| fault.is_full_disk())?;
+        (self.machines_where(|node| node.address().is_some() && node.has_room()) < self.copies)
+            .then_some(fault)
     }
 
     /// Quarantines a node, so that what it would have stored goes elsewhere.

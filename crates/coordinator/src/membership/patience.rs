@@ -19,6 +19,9 @@ use crate::ids::NodeId;
 /// Of so many seconds that pass, one that was lost is forgotten, so that old faults do not count for ever.
 const SECONDS_TO_FORGET_ONE: u32 = 10;
 
+/// Among many machines one is always slow for a moment, and a spare that fetches its shards slows their holders.
+const AILING: Duration = Duration::from_secs(5);
+
 /// What giving up one node would undo.
 #[derive(Default)]
 pub struct Stake {
@@ -28,6 +31,10 @@ pub struct Stake {
     pub unsaved: Duration,
     /// How long it takes to build their layouts without the node, and again when it returns.
     pub rebuilding: Duration,
+    /// Whether a spare has begun to prepare its seat, and has yet to have the time that this takes.
+    pub awaits_spare: bool,
+    /// How many more members its layout can lose and still be mended, unless that must be built anew whoever leaves.
+    pub spares: Option<usize>,
 }
 
 impl Stake {
@@ -47,6 +54,8 @@ pub(super) struct Patience {
     unheard: BTreeSet<NodeId>,
     /// The nodes that work waits for, although they should sit out for a cut.
     cut_off: BTreeSet<NodeId>,
+    /// The nodes that have stopped when they were told to, and until when their seats are kept for them.
+    restarting: BTreeMap<NodeId, Duration>,
 }
 
 /// The silent node that was last given up.
@@ -167,18 +176,35 @@ impl Membership {
         }
     }
 
-    /// Whether some running work waits for a node that has left the ring, and may be back at any moment.
+    /// Keeps the seats of a node that was told to stop for so long, unless it is not meant to come back.
+    pub fn expect_restart(&mut self, id: NodeId, within: Duration) {
+        self.patience.restarting.retain(|_, until| self.now < *until);
+        if self.roster.get(id).is_some_and(|node| !node.is_spot() && !node.record.draining) {
+            self.patience.restarting.insert(id, self.now + within);
+        }
+    }
+
+    pub fn is_restarting(&self, node: NodeId) -> bool {
+        self.patience.restarting.get(&node).is_some_and(|&until| self.now < until)
+    }
+
+    pub(super) fn note_return(&mut self, node: NodeId) {
+        self.patience.restarting.remove(&node);
+    }
+
+    /// Whether some work waits for a node that has left the ring, and may be back at any moment.
     pub fn awaits_silent_nodes(&self) -> bool {
         !(self.bypassed.is_empty() && self.patience.unheard.is_empty() && self.patience.cut_off.is_empty())
+            || self.patience.restarting.keys().any(|&node| self.is_restarting(node))
+    }
+
+    /// Whether a node of a layout is waited for, or is slow and has cost its work some time.
+    pub fn is_ailing(&self, node: NodeId) -> bool {
+        !self.ring.contains(node) || self.health.toll(node).is_some_and(|toll| toll.lost >= AILING)
     }
 
     /// Whether all of these nodes may be given work.
     pub fn are_in_ring(&self, nodes: &[NodeId]) -> bool {
         nodes.iter().all(|&node| self.standing(node).rights().takes == Duty::Compute)
-    }
-
-    /// Whether work is so quick to do again that it may be begun anew before a silent node counts as failed.
-    pub fn is_cheap(&self, stake: &Stake) -> bool {
-        self.price(stake, Duration::ZERO) < self.failure_timeout * (STRETCH + 1)
     }
 }

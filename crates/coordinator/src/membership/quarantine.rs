@@ -18,8 +18,6 @@ use super::node::Node;
 use super::{DISK_REST, Membership};
 use crate::ids::{LoadKey, NodeId};
 
-/// A disk that says it has less room is not tried.
-const LEAST_ROOM: u64 = 1 << 20;
 const MOST_DOUBLINGS: u32 = 9;
 
 /// Work that does not fit without the nodes that sit out.
@@ -73,7 +71,7 @@ impl Membership {
         nodes.filter(move |&(id, node)| {
             ordinary.is_some_and(|ordinary| self.spread([ordinary, &id]) == Spread::TwoRacks)
                 && !node.record.draining
-                && node.free_space.as_ref().is_none_or(|(_, free)| free.bytes >= LEAST_ROOM)
+                && node.has_room()
         })
     }
 

@@ -12,6 +12,14 @@ use crate::tables::records::Record;
 
 /// The room of no more nodes is added to one write.
 const RECORDED_AT_ONCE: usize = 16;
+/// A disk that says it has less room is not tried.
+const LEAST_ROOM: u64 = 1 << 20;
+
+impl Node {
+    pub fn has_room(&self) -> bool {
+        self.free_space.as_ref().is_none_or(|(_, free)| free.bytes >= LEAST_ROOM)
+    }
+}
 
 impl Roster {
     /// The room on each disk, by the least that its nodes which are up last said.

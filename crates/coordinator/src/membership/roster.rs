@@ -9,6 +9,7 @@ use phantom_transport::Address;
 
 use super::former::is_of_same_folder;
 use super::node::Node;
+use super::pace::Pace;
 use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -23,7 +24,7 @@ pub struct Link {
 }
 
 const LOOPBACK: Link = Link { bytes_a_second: 2e9, round_trip_seconds: 1e-4 };
-const BETWEEN_HOSTS: Link = Link { bytes_a_second: 250e6, round_trip_seconds: 2e-3 };
+pub const BETWEEN_HOSTS: Link = Link { bytes_a_second: 250e6, round_trip_seconds: 2e-3 };
 
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
@@ -34,6 +35,9 @@ pub struct Roster {
     pub(super) dismissed: BTreeSet<String>,
     /// What a typical link between hosts carries, in bytes a second, once that has been measured.
     pub(super) link_speed: Option<f64>,
+    pub pace: Pace,
+    /// How many cores the host has that was last heard from.
+    pub(super) host_cores: Option<usize>,
 }
 
 /// What all parts may ask.
@@ -72,6 +76,11 @@ impl Roster {
         let mut hosts = addresses.map(|address| (!address.is_loopback()).then(|| address.host()));
         let first = hosts.next();
         hosts.all(|host| Some(host) == first)
+    }
+
+    /// How many cores there are for all the nodes of a ring together, if they share a host that has said.
+    pub fn shared_cores(&self, ring: &[NodeId]) -> Option<usize> {
+        self.host_cores.filter(|_| self.share_a_host(ring))
     }
 
     /// What to expect of the network among these nodes.
@@ -201,8 +210,15 @@ impl Roster {
         let machines = BTreeSet::from_iter(present.iter().map(|record| record.process.machine.clone()));
         let former = former.into_iter().map(|record| (record.key(), record)).collect();
         let nodes = (0..).map(NodeId).zip(present.into_iter().map(Node::new)).collect();
-        let mut roster =
-            Self { nodes, sessions: BTreeMap::new(), former, dismissed: BTreeSet::new(), link_speed: None };
+        let mut roster = Self {
+            nodes,
+            sessions: BTreeMap::new(),
+            former,
+            dismissed: BTreeSet::new(),
+            link_speed: None,
+            pace: Pace::default(),
+            host_cores: None,
+        };
         machines.iter().for_each(|machine| roster.label(machine));
         roster
     }

@@ -32,6 +32,10 @@ impl Membership {
         if let Some((session, free_space)) = node.session.as_ref().zip(vitals.free_space) {
             node.free_space = Some((session.address.host().to_owned(), free_space));
         }
+        self.roster.host_cores = Some(vitals.host_cores).filter(|&cores| cores > 0);
+        if let Some(stolen) = vitals.stolen.filter(|_| self.ring.contains(id)) {
+            self.roster.pace.note(id, stolen, self.now);
+        }
         self.health.note_vitals(id, vitals, self.now);
     }
 
@@ -82,18 +86,24 @@ impl Membership {
 
     /// Decides which slow nodes are worth shunning. There are `stakes` for those in the ring.
     pub fn weigh_shunning(&mut self, stakes: &BTreeMap<NodeId, Stake>) {
-        let mut doomed = BTreeSet::<RunId>::new();
-        for (&node, stake) in stakes {
-            let toll = self.health.toll(node).filter(|toll| toll.holds_back);
-            if toll.is_some_and(|toll| toll.lost >= self.price(stake, toll.lost)) {
-                doomed.extend(&stake.runs);
-            }
-        }
+        let has_cost_its_price = |(node, stake): &(&NodeId, &Stake)| {
+            // Slow passes are better than none while the spare builds.
+            let toll = self.health.toll(**node).filter(|toll| toll.holds_back && !stake.awaits_spare);
+            !stake.runs.is_empty() && toll.is_some_and(|toll| toll.lost >= self.price(stake, toll.lost))
+        };
+        let paid = BTreeMap::from_iter(stakes.iter().filter(has_cost_its_price));
+        let doomed = BTreeSet::<RunId>::from_iter(paid.values().flat_map(|stake| &stake.runs).copied());
+        let mut leaving = paid.len();
         let nothing = Stake::default();
         for (node, toll) in self.health.tolls_mut() {
-            // It costs nothing more to shun a node whose work is stopped anyway.
             let stake = stakes.get(&node).unwrap_or(&nothing);
-            let is_worth_it = toll.holds_back && stake.runs.is_subset(&doomed);
+            // It costs nothing more to shun a node whose work is stopped anyway, unless its seat would be the first to find no spare.
+            let is_free = toll.holds_back
+                && !paid.contains_key(&node)
+                && stake.runs.is_subset(&doomed)
+                && stake.spares != Some(leaving);
+            leaving += usize::from(is_free && stake.spares.is_some());
+            let is_worth_it = is_free || paid.contains_key(&node);
             toll.forfeit = is_worth_it.then(|| stake.forfeit());
             if stake.runs.is_empty() {
                 toll.lost = Duration::ZERO;

@@ -7,8 +7,6 @@ use crate::ids::NodeId;
 pub enum Standing {
     /// It is in the ring.
     Seated,
-    /// It is in the ring, but has not spoken since the others gave up working without it.
-    Suspect,
     /// It is quarantined, but the ring [lacks a second rack](super::quarantine).
     StoresOnly,
     /// It is slow, and the others can do without it.
@@ -17,11 +15,9 @@ pub enum Standing {
     Quarantined,
     /// The operator has asked it to leave, and the others can do without it.
     Draining,
-    /// It has been restarted, and seems down so that the next machine is not, while the others work.
-    HeldBack,
-    /// It is out of the ring, and may not deliver what it lists, since its disk has failed or it is silent.
+    /// It is out of the ring, and may not deliver what it lists, since its disk has failed.
     Doubted,
-    /// It is silent, and the others have begun the same work without it.
+    /// It is silent, and the others go on without it.
     Bypassed,
     /// The leader has not heard it for a failure timeout, but its work [waits](super::patience) for it.
     Unheard,
@@ -79,14 +75,12 @@ impl Standing {
         #[rustfmt::skip]
         let (takes, keeps, copies, is_read, is_fit) = match self {
             Self::Seated      => (Compute, Compute, Sound,   true,  true),
-            Self::Suspect     => (Compute, Compute, Doubted, true,  true),
             Self::StoresOnly  => (Store,   Store,   Sound,   true,  true),
             Self::Shunned     => (None,    None,    Sound,   true,  true),
             Self::Quarantined => (None,    None,    Sound,   true,  true),
             Self::Draining    => (None,    None,    Sound,   true,  true),
-            Self::HeldBack    => (None,    None,    Sound,   true,  true),
             Self::Doubted     => (None,    None,    Doubted, true,  true),
-            Self::Bypassed    => (None,    Compute, Doubted, true,  false),
+            Self::Bypassed    => (None,    None,    Doubted, true,  false),
             Self::Unheard     => (None,    Compute, Void,    false, false),
             Self::Awaited(_)  => (None,    Compute, Doubted, false, false),
             Self::Endangered  => (None,    None,    Void,    true,  false),

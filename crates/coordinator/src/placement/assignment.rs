@@ -11,16 +11,19 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
-use super::{ByShard, NodeId, Ring};
+use super::{ByShard, FEWEST_WITH_A_SPARE, NodeId, Ring, seats};
+
+/// Spares fetch whole runs, and do so for at most one seat in this many.
+const ONE_FETCHED_IN: usize = 8;
 
 /// Gives each shard a node to compute on it, which holds it unless balance forbids that. Every node gets one, if there are
-/// enough.
+/// enough, unless the load's runs can be kept and leave it a [spare](seats).
 pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     let shards = held.len();
     let nodes = ring.nodes.len();
     let holders: Vec<_> = held.iter().map(|nodes| ring.positions_of(nodes)).collect();
-    if let Some(first_holders) = first_if_balanced(&holders, nodes) {
-        return first_holders.into_iter().map(|position| ring.nodes[position]).collect();
+    if let Some(positions) = beside_spares(&holders, nodes).or_else(|| first_if_balanced(&holders, nodes)) {
+        return positions.into_iter().map(|position| ring.nodes[position]).collect();
     }
     // This is how the load dealt them out. Its census then holds for the new layout too, and `estimate` relies on that.
     let in_runs = assign_in_runs(shards, &ring.nodes);
@@ -44,6 +47,28 @@ pub fn assign(held: &ByShard, ring: &Ring) -> Vec<NodeId> {
     }
     matching.employ_idle();
     matching.into_runs().into_iter().map(|position| ring.nodes[position]).collect()
+}
+
+/// Gives each seat's run to a node that holds it all, if the ring is large. The few runs that have no such node go to spares.
+fn beside_spares(holders: &[Vec<usize>], nodes: usize) -> Option<Vec<usize>> {
+    let seats = seats(holders.len(), nodes);
+    if nodes < FEWEST_WITH_A_SPARE || holders.len() < nodes {
+        return None;
+    }
+    let seat_of = |shard: usize| shard * seats / holders.len();
+    let shards = Vec::from_iter(0..holders.len());
+    let mut free = BTreeSet::from_iter(0..nodes);
+    let holder_of = |run: &[usize]| {
+        let holds_all = |position: &usize| run.iter().all(|&shard| holders[shard].contains(position));
+        holders[run[0]].iter().copied().filter(holds_all).find(|position| free.remove(position))
+    };
+    let seated = Vec::from_iter(shards.chunk_by(|&a, &b| seat_of(a) == seat_of(b)).map(holder_of));
+    if seated.iter().filter(|holder| holder.is_none()).count() > seats / ONE_FETCHED_IN {
+        return None;
+    }
+    let seated: Vec<_> =
+        seated.into_iter().map(|it| it.or_else(|| free.pop_first())).collect::<Option<_>>()?;
+    Some(shards.into_iter().map(|shard| seated[seat_of(shard)]).collect())
 }
 
 /// Each shard's first holder, if those are evenly loaded. They are while a snapshot is being loaded, and its load's layout

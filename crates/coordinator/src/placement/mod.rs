@@ -14,7 +14,7 @@ mod splits;
 mod tests;
 
 pub use assignment::{assign, assign_in_runs};
-pub use replicas::{replicas, replicas_within};
+pub use replicas::{replicas, replicas_after, replicas_within};
 pub use ring::Ring;
 pub use room::DiskRoom;
 pub use splits::{Split, split_replicas};
@@ -27,11 +27,24 @@ pub type ByShard = Vec<Vec<NodeId>>;
 /// A large ring leaves room for the loss of one node in this many.
 const NODES_PER_SPARE: usize = 64;
 
+/// A smaller ring has no spare.
+const FEWEST_WITH_A_SPARE: usize = 16;
+
+/// How many of so many nodes compute on so many shards. All wait for the fullest, so a large ring uses no more than it takes to
+/// relieve that one. The others are *spares*, which keep copies and take the seat of a node that is lost.
+pub fn seats(shards: usize, nodes: usize) -> usize {
+    if nodes < FEWEST_WITH_A_SPARE {
+        nodes.min(shards)
+    } else {
+        shards.div_ceil(shards.div_ceil(nodes).max(1))
+    }
+}
+
 /// How many shards a snapshot gets: enough for a dead node's to be dealt out evenly, and few enough that
 /// the blocks between them stay large.
 ///
 /// If every node had the same number, any loss would give some node one more, and all would wait for it. So a large
-/// ring gets the shards of a slightly smaller one. A few nodes then have one fewer than the rest, and take up the loss.
+/// ring gets the shards of a slightly smaller one. A few nodes are then [spares](seats).
 pub fn shard_count(ring: &Ring) -> usize {
     let nodes = ring.ordinary_nodes().len();
     let each = 32usize.div_ceil(nodes).max(if nodes < 256 { 8 } else { 4 });
@@ -43,7 +56,8 @@ pub fn shard_count(ring: &Ring) -> usize {
     // The whole ring is the usual case, so its imbalance counts double.
     let cost = |&shards: &usize| 2.0 * excess(shards, 0) + excess(shards, 1).max(excess(shards, machine));
     let few = nodes.div_ceil(NODES_PER_SPARE);
-    let spares = [0, few, few.max(machine)].into_iter().filter(|&spares| spares * 16 <= nodes);
+    let spares =
+        [0, few, few.max(machine)].into_iter().filter(|&spares| spares * FEWEST_WITH_A_SPARE <= nodes);
     let counts = spares.map(|spares| (nodes - spares) * each);
     counts.min_by(|a, b| cost(a).total_cmp(&cost(b))).expect("there may always be no spares")
 }

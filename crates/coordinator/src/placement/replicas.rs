@@ -1,7 +1,7 @@
 //! Chooses where each shard's copies belong, moving as few as it can.
 
 use super::partners::Partners;
-use super::{ByShard, DiskRoom, Ring};
+use super::{ByShard, DiskRoom, NodeId, Ring, seats};
 
 /// Gives each shard `copies` replicas on different ordinary machines, given the nodes that hold it now. They are in
 /// different racks if the ring has two.
@@ -11,7 +11,49 @@ pub fn replicas(held: &ByShard, ring: &Ring, copies: usize) -> ByShard {
     replicas_within(held, ring, copies, 0, &mut DiskRoom::default())
 }
 
-/// The same for shards of so many bytes each, whose new copies go where there is `room`.
+/// Replicas for a load that goes on from an attempt which had the `earlier` ones. A shard is built by its first replica, which stays if
+/// it is in the ring. The others' runs go to the nodes that build least, so that a spare takes a whole one.
+///
+/// There are none if the ring has grown so much that dealing all shards anew would relieve the fullest node by a fifth.
+pub fn replicas_after(earlier: &ByShard, ring: &Ring, copies: usize) -> Option<ByShard> {
+    let nodes = ring.ordinary_nodes();
+    let position = |node: &NodeId| ring.positions_of(&[*node]).pop().filter(|&it| it < nodes.len());
+    let stays = Vec::from_iter(earlier.iter().map(|replicas| position(&replicas[0])));
+    let mut built = vec![0; nodes.len()];
+    stays.iter().flatten().for_each(|&position| built[position] += 1);
+    let mut takers = Vec::new();
+    for _ in stays.iter().filter(|it| it.is_none()) {
+        // Of two spares, the one that has begun goes on.
+        let is_full = |count: usize| count >= earlier.len() / seats(earlier.len(), nodes.len());
+        let order = |&it: &usize| (is_full(built[it]), !is_full(built[it]) && built[it] == 0, built[it]);
+        let taker = (0..nodes.len()).min_by_key(order)?;
+        built[taker] += 1;
+        takers.push(taker);
+    }
+    if 4 * built.iter().max()? > 5 * earlier.len().div_ceil(nodes.len()) {
+        return None;
+    }
+    takers.sort_unstable();
+    let mut takers = takers.into_iter();
+    let held = |(stays, earlier): (&Option<usize>, &Vec<NodeId>)| match stays {
+        Some(_) => earlier.clone(),
+        None => Vec::from_iter(takers.next().map(|position| nodes[position])),
+    };
+    let held = Vec::from_iter(stays.iter().zip(earlier).map(held));
+    let mut room = DiskRoom::default();
+    let mut replicas = Replicas::new(held.len(), ring, 0, &mut room);
+    for (shard, held) in held.iter().enumerate() {
+        for position in held.iter().filter_map(position).take(copies) {
+            if replicas.positions[shard].iter().all(|&other| replicas.are_apart(other, position)) {
+                replicas.add(shard, position);
+            }
+        }
+    }
+    replicas.fill(copies);
+    Some(replicas.nodes())
+}
+
+/// The same as [`replicas`] for shards of so many bytes each, whose new copies go where there is `room`.
 pub fn replicas_within(
     held: &ByShard,
     ring: &Ring,
@@ -19,22 +61,12 @@ pub fn replicas_within(
     shard_bytes: u64,
     room: &mut DiskRoom,
 ) -> ByShard {
-    let mut replicas = Replicas {
-        ring,
-        shard_bytes,
-        room,
-        partners: Partners::new(ring),
-        positions: vec![Vec::new(); held.len()],
-        load: vec![0; ring.ordinary_nodes().len()],
-    };
+    let mut replicas = Replicas::new(held.len(), ring, shard_bytes, room);
     replicas.keep(held, copies);
     replicas.fill(copies);
-    replicas.rebalance();
-    replicas
-        .positions
-        .iter()
-        .map(|positions| positions.iter().map(|&position| ring.nodes[position]).collect())
-        .collect()
+    // A load builds each shard at its first replica, and no spare is to have a seat.
+    replicas.rebalance(usize::from(held.iter().all(Vec::is_empty)));
+    replicas.nodes()
 }
 
 struct Replicas<'a> {
@@ -48,15 +80,30 @@ struct Replicas<'a> {
     load: Vec<usize>,
 }
 
-impl Replicas<'_> {
+impl<'a> Replicas<'a> {
+    fn new(shards: usize, ring: &'a Ring, shard_bytes: u64, room: &'a mut DiskRoom) -> Self {
+        let positions = vec![Vec::new(); shards];
+        let load = vec![0; ring.ordinary_nodes().len()];
+        Self { ring, shard_bytes, room, partners: Partners::new(ring), positions, load }
+    }
+
+    fn nodes(&self) -> ByShard {
+        let nodes = |positions: &Vec<usize>| positions.iter().map(|&it| self.ring.nodes[it]).collect();
+        self.positions.iter().map(nodes).collect()
+    }
+
     fn add(&mut self, shard: usize, position: usize) {
         self.positions[shard].push(position);
         self.load[position] += 1;
     }
 
-    /// The position whose run of shards has this one.
+    /// The position whose run of shards has this one. The last few may be spares.
     fn home(&self, shard: usize) -> usize {
-        shard * self.load.len() / self.positions.len()
+        shard * self.seats() / self.positions.len()
+    }
+
+    fn seats(&self) -> usize {
+        seats(self.positions.len(), self.load.len())
     }
 
     fn are_apart(&self, a: usize, b: usize) -> bool {
@@ -99,7 +146,8 @@ impl Replicas<'_> {
         let run = self.positions.len().div_ceil(self.load.len());
         let mut shards = Vec::from_iter(0..self.positions.len());
         let (count, nodes) = (shards.len(), self.load.len());
-        let place_in_run = |shard: usize| shard * nodes % count / nodes;
+        let seats = self.seats();
+        let place_in_run = |shard: usize| shard * seats % count / seats;
         shards.sort_by_key(|&shard| place_in_run(shard));
         // A short run is room for a loss. Filling it would unbalance the links along which work is then handed on.
         // Where machines have several nodes, filling it is what links each of those to more than one node of a partner.
@@ -127,14 +175,15 @@ impl Replicas<'_> {
         }
     }
 
-    /// Brings each node with under half its share, a new or a wiped one, level with the others.
-    fn rebalance(&mut self) {
+    /// Brings each node with under half its share, a new or a wiped one, level with the others. So many of each shard's copies
+    /// are `fixed`.
+    fn rebalance(&mut self, fixed: usize) {
         let share = self.load.iter().sum::<usize>() / self.load.len();
         let newcomers: Vec<_> =
             (0..self.load.len()).filter(|&position| self.load[position] * 2 < share).collect();
         for _ in 0..share {
             for &position in &newcomers {
-                if let Some((shard, copy)) = self.copy_to_take(position)
+                if let Some((shard, copy)) = self.copy_to_take(position, fixed)
                     && self.room.fits(self.ring.nodes[position], self.shard_bytes)
                 {
                     self.room.take(self.ring.nodes[position], self.shard_bytes);
@@ -146,11 +195,11 @@ impl Replicas<'_> {
     }
 
     /// Of the copies that could move to `position`, one on the fullest node, if moving it evens the load.
-    fn copy_to_take(&self, position: usize) -> Option<(usize, usize)> {
+    fn copy_to_take(&self, position: usize, fixed: usize) -> Option<(usize, usize)> {
         let machine_of = &self.ring.machine_of;
         let copies = self.positions.iter().enumerate();
         copies
-            .flat_map(|(shard, positions)| (0..positions.len()).map(move |copy| (shard, copy)))
+            .flat_map(|(shard, positions)| (fixed..positions.len()).map(move |copy| (shard, copy)))
             .filter(|&(shard, copy)| self.load[self.positions[shard][copy]] > self.load[position] + 1)
             .filter(|&(shard, copy)| {
                 self.positions[shard]

@@ -56,6 +56,7 @@ fn starting_at(view: View, job: &JobRecord, user: Option<&str>) -> BatchSummary 
     BatchSummary {
         id: batch.id,
         graph: batch.graph.clone(),
+        loaded_by: snapshot.map_or(&batch.loader, |snapshot| &snapshot.graph.user).clone(),
         loaded_at: snapshot.and_then(|snapshot| snapshot.graph.loaded_at),
         first_job: job.id,
         removed: removed.jobs,

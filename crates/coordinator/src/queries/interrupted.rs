@@ -1,5 +1,6 @@
 //! The loads that an earlier leader accepted, and for which no client has asked this one yet.
 
+use crate::ids::Name;
 use crate::source::Request;
 use crate::tables::records::LoadRecord;
 use crate::view::View;
@@ -18,23 +19,20 @@ pub fn asked_for_by<'a>(view: View<'a>, request: &Request) -> Option<&'a LoadRec
     })
 }
 
-/// Whether this request goes on with one, whose name no other load or user has taken meanwhile.
+/// Whether this request goes on with one, whose name no other load has taken meanwhile.
 pub fn keeps_its_name(view: View, request: &Request) -> bool {
-    asked_for_by(view, request).is_some_and(|LoadRecord { name, user, .. }| {
-        let namesake = view.tables.snapshots.named(name).ok();
-        view.loads.named(name).is_none() && namesake.is_none_or(|snapshot| snapshot.graph.user == *user)
-    })
+    asked_for_by(view, request).is_some_and(|record| view.loads.named(record.full_name()).is_none())
 }
 
 /// Whether that one was also accepted with other input than the snapshot of its name has, which was then gone for good.
 pub fn displaces_namesake(view: View, request: &Request) -> bool {
     let load = asked_for_by(view, request).filter(|_| keeps_its_name(view, request));
-    let namesake = view.tables.snapshots.named(&request.load.name).ok();
-    load.zip(namesake).is_some_and(|(load, snapshot)| snapshot.input.as_ref() != Some(&load.input))
+    load.is_some_and(|load| {
+        let namesake = view.tables.snapshots.named(load.full_name());
+        namesake.is_ok_and(|snapshot| snapshot.input.as_ref() != Some(&load.input))
+    })
 }
 
-/// Those of this name that `user` may end.
-pub fn named<'a>(view: View<'a>, name: &str, user: Option<&str>) -> impl Iterator<Item = &'a LoadRecord> {
-    loads(view)
-        .filter(move |record| record.name == name && (user.is_none() || record.user.as_deref() == user))
+pub fn named<'a>(view: View<'a>, name: Name) -> impl Iterator<Item = &'a LoadRecord> {
+    loads(view).filter(move |record| record.full_name() == name)
 }

@@ -3,15 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use phantom_api::{Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus, Result, Submission};
+use phantom_api::{
+    Batch, BatchId, ErrorKind, JobId, JobPage, JobState, JobStatus, Mention, Result, Submission,
+};
 use phantom_protocol::Snapshot;
 
 use super::uses::{Lack, lack_of};
 use super::{results, shares, snapshots, users};
 use crate::admission::{CheckedBatch, EarlierJobs, outdated};
+use crate::names;
 use crate::replication::Survey;
 use crate::rights::{self, Rights};
-use crate::runs::Work;
 use crate::scheduler::Scheduler;
 use crate::tables::records::{End, JobRecord};
 use crate::view::View;
@@ -74,10 +76,13 @@ pub fn snapshot_for(view: View, submission: &Submission) -> Option<(Arc<Snapshot
     if view.tables.jobs.batch_with_key(&submission.key).is_some() {
         return None;
     }
-    let rights = rights::to_name(view, submission.user.as_deref(), &submission.graph).ok()?;
-    match view.loads.named(&submission.graph) {
+    let user = submission.user.as_deref();
+    let mention = Mention { name: &submission.graph, loaded_by: submission.loaded_by.as_deref() };
+    let name = names::meant(view, user, mention).ok()?;
+    let rights = rights::to_name(view, user, name).ok()?;
+    match view.loads.named(name) {
         Some(load) => Some((load.expected_shape().into(), rights)),
-        None => Some((view.tables.snapshots.named(&submission.graph).ok()?.shape.clone(), rights)),
+        None => Some((view.tables.snapshots.named(name).ok()?.shape.clone(), rights)),
     }
 }
 
@@ -90,18 +95,21 @@ pub fn readable(view: View, ids: &BTreeSet<JobId>, user: Option<&str>) -> Earlie
 
 /// Fails unless a batch that is no repeat would be accepted now. It returns the loader of its snapshot.
 pub fn admit_new_batch(view: View, batch: &CheckedBatch) -> Result<Option<String>> {
-    let (rights, loader) = snapshots::check_loader(view, batch)?;
+    let user = batch.user.as_deref();
+    let name = names::meant(view, user, batch.mention())?;
+    let rights = rights::to_name(view, user, name)?;
+    names::check_is_expected(view, user, batch.mention(), name)?;
     snapshots::check_is_recent(view, batch)?;
-    let snapshot = match view.loads.named(&batch.graph) {
+    let snapshot = match view.loads.named(name) {
         Some(load) => load.id,
-        None => view.tables.snapshots.named(&batch.graph)?.id(),
+        None => view.tables.snapshots.named(name)?.id(),
     };
     if batch.snapshot != Some(snapshot) || batch.rights != rights {
         return Err(outdated(&batch.graph));
     }
     view.tables.jobs.quotas().allow_jobs(&batch.jobs)?;
     view.tables.jobs.quotas().allow_in_store(&batch.jobs, view.tables.room)?;
-    users::allow_results(view, &batch.jobs).map(|()| loader)
+    users::allow_results(view, &batch.jobs).map(|()| name.loader.map(str::to_owned))
 }
 
 /// The batch of which a submission is a repeat. A key that was used for other jobs, or on another snapshot, is
@@ -110,18 +118,20 @@ pub fn admit_new_batch(view: View, batch: &CheckedBatch) -> Result<Option<String
 pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<BatchId>> {
     let Some(batch) = view.tables.jobs.batch_with_key(&submitted.key) else { return Ok(None) };
     let first = batch.jobs.start.0;
-    let snapshot = view.tables.snapshots.named(&submitted.graph).ok().map(|snapshot| snapshot.id());
+    let meant = names::meant(view, submitted.user.as_deref(), submitted.mention()).ok();
+    let name = meant.unwrap_or(batch.snapshot_name());
+    let snapshot = view.tables.snapshots.named(name).ok().map(|snapshot| snapshot.id());
     // A batch that went to a load is on no snapshot yet, or never will be. Another load of that name must not be
     // taken for its own, unless its jobs are going to run there.
     let is_still_awaited = view.tables.jobs.of_batch(batch).any(|job| job.awaits_load && job.end.is_none());
-    let is_its_load = match view.loads.named(&submitted.graph) {
+    let is_its_load = match view.loads.named(name) {
         Some(load) => {
             load.serves(batch)
                 && (is_still_awaited || view.tables.jobs.of_batch(batch).all(|job| job.snapshot == load.id))
         }
         None => {
             // A lost snapshot has the name while it is loaded again.
-            let mut earlier = super::interrupted::named(view, &submitted.graph, None);
+            let mut earlier = super::interrupted::named(view, name);
             snapshot.is_none()
                 || (is_still_awaited && earlier.any(|load| batch.input.as_ref() == Some(&load.input)))
         }
@@ -129,7 +139,11 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
     let is_same = |job: &JobRecord| {
         let is_on_it = match job.awaits_load {
             true => is_its_load,
-            false => view.tables.snapshots.standing_for(job, batch).is_some(),
+            false => view
+                .tables
+                .snapshots
+                .standing_for(job, batch)
+                .is_some_and(|it| meant.is_none_or(|name| name.loader == it.full_name().loader)),
         };
         is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
     };
@@ -165,9 +179,7 @@ fn why_waiting(view: View, scheduler: &Scheduler, survey: &mut Survey, job: &Job
 
 /// The jobs of the passes that have an attempt.
 pub(super) fn running(view: View) -> BTreeSet<JobId> {
-    let has_attempt = |work: Work| view.runs.attempt_at(&work).is_some() || view.runs.is_stalled(&work);
-    let attempted = view.passes.iter().filter(|pass| has_attempt(Work::Pass(pass.record.id)));
-    attempted.flat_map(|pass| pass.jobs()).collect()
+    view.running_passes().flat_map(|(pass, _)| pass.jobs()).collect()
 }
 
 pub(super) fn state_of(job: &JobRecord, running: &BTreeSet<JobId>) -> JobState {

@@ -11,7 +11,7 @@ pub mod presence;
 pub mod reports;
 pub mod reruns;
 pub mod results;
-mod shares;
+pub mod shares;
 pub mod snapshots;
 pub mod users;
 pub mod uses;

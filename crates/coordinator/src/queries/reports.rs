@@ -65,7 +65,17 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
         figures.iter().rev().take(groups as usize).sum()
     };
     let ended_at = view.tables.jobs.end_of(batch, view.cx.timestamp());
-    let ActivityRecord { busy, timeline, suspensions, checkpoint_bytes } = activity.of_batch(view, batch);
+    let ActivityRecord { busy, timeline, suspensions, checkpoint_bytes, bytes_sent } =
+        activity.of_batch(view, batch);
+    let message_bytes = passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum();
+    // A node of a group holds neither copy of most of what it stores.
+    let remote_copies = view.members.copies() as u64 - u64::from(groups <= 1);
+    let outputs = BTreeMap::from_iter(
+        jobs.clone()
+            .filter_map(|job| results::output_of(job).ok())
+            .map(|(object, answer)| (object, answer.bytes)),
+    );
+    let stored = remote_copies * (outputs.values().sum::<u64>() + checkpoint_bytes);
     let mut waits: Vec<_> = jobs.clone().filter_map(|job| wait_of(view, job)).collect();
     waits.sort_by(f64::total_cmp);
     let percentile = |rank: usize| waits.get((waits.len() * rank).div_ceil(100).saturating_sub(1)).copied();
@@ -78,13 +88,14 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
         cost: Cost {
             seconds: ended_at.saturating_sub(batch.submitted_at + batch.idle.unwrap_or(0)) as f64 / 1e3,
             supersteps: supersteps_of(passes.values().copied()),
-            bytes_sent: passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum(),
+            bytes_sent: bytes_sent.max(message_bytes + stored),
             mirrors: in_all_groups(|cost| cost.mirrors),
             phantoms: in_all_groups(|cost| cost.phantoms),
             graph_bytes: in_all_groups(|cost| cost.graph_bytes),
             state_bytes: peak_of(states),
             buffer_bytes: most(|cost| cost.buffer_bytes) * u64::from(groups),
         },
+        message_bytes,
         median_wait_seconds: percentile(50).unwrap_or_default(),
         p99_wait_seconds: percentile(99).unwrap_or_default(),
         busy,

@@ -59,13 +59,13 @@ pub fn prepare(view: View, id: JobId, ended_at: Option<u64>, caller: Option<&str
     let batch = view.tables.jobs.batch_of(job);
     let needs_grant = job.needs_grant || caller.is_some();
     let user = job.line.user.as_deref().filter(|_| needs_grant);
-    let snapshot = view.tables.snapshots.meant_by(job.snapshot, &batch.graph).ok();
+    let snapshot = view.tables.snapshots.meant_by(job, batch);
     let granted = snapshot.and_then(|snapshot| Some((snapshot, rights::to_snapshot(view, user, snapshot)?)));
     let is_of_use =
         granted.as_ref().is_some_and(|(snapshot, _)| view.presence_of(snapshot.id()) == Presence::Here);
     let may_be_loading = job.awaits_load && view.loads.may_return(job.snapshot);
-    let is_loading =
-        view.loads.named(&batch.graph).is_some() && rights::to_name(view, user, &batch.graph).is_ok();
+    let name = snapshot.map_or(batch.snapshot_name(), |snapshot| snapshot.full_name());
+    let is_loading = view.loads.named(name).is_some() && rights::to_load(view, user, name).is_some();
     if !is_of_use && (may_be_loading || is_loading) {
         let reason =
             format!("the snapshot {} is being loaded; rerun the job when that has ended", batch.graph);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
-    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, ON_SEVERAL_SNAPSHOTS, Provenance, Result,
+    MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, NOT_BY_VERTEX, ON_SEVERAL_SNAPSHOTS, Provenance, Result,
 };
 use phantom_format::columns::decimal;
 use phantom_format::graph::Piece;
@@ -24,6 +24,10 @@ use crate::view::View;
 
 pub const LOST: &str =
     "both copies of a part of its output are lost or down; unless one returns, rerun the job";
+
+/// A result is small if under one in so many vertices has a row, with a few rows added for what it costs to cut blobs.
+const SMALL_ONE_IN: u64 = 16;
+const FEW_ROWS: u64 = 4096;
 
 /// Whether a job is done, but some part of its result has no whole copy on a node that is up.
 pub fn is_missing(view: View, job: &JobRecord) -> bool {
@@ -46,7 +50,16 @@ pub fn output_of(job: &JobRecord) -> Result<(Object, &Answer)> {
     Err(ErrorKind::Conflict.because(format!("job {} {state}", job.id)))
 }
 
-/// A job's result with the properties named in `with`, if `user` can read all of that. Its algorithm names its `columns`.
+/// A job's output, if all of its result can be read now.
+fn present_output<'a>(view: View, job: &'a JobRecord) -> Result<(Object, &'a Answer)> {
+    let output = output_of(job)?;
+    match view.presence(&mut Survey::default(), objects(job)).refusal() {
+        Some(kind) => Err(kind.because(format!("job {}: {LOST}", job.id))),
+        None => Ok(output),
+    }
+}
+
+/// A job's result by vertex, with the properties named in `with`, if `user` can read all of that. Its algorithm names its `columns`.
 pub fn stored(
     view: View,
     id: JobId,
@@ -55,10 +68,10 @@ pub fn stored(
     user: Option<&str>,
 ) -> Result<StoredResult> {
     let job = view.tables.jobs.job(id)?;
-    let (output, _) = output_of(job)?;
-    if let Some(kind) = view.presence(&mut Survey::default(), objects(job)).refusal() {
-        return Err(kind.because(format!("job {id}: {LOST}")));
+    if !view.algorithms.is_by_vertex(&job.line.algorithm) {
+        return Err(ErrorKind::Invalid.because(format!("job {id}: {NOT_BY_VERTEX}")));
     }
+    let (output, _) = present_output(view, job)?;
     // DuckDB and Spark ignore the case of a column's name.
     let mut names = BTreeSet::from_iter(columns.iter().map(|name| name.to_lowercase()).chain(["id".into()]));
     if let Some(name) = with.iter().find(|name| !names.insert(name.to_lowercase())) {
@@ -81,6 +94,9 @@ pub fn manifest(
     with: &[String],
     user: Option<&str>,
 ) -> Result<Manifest> {
+    if with.is_empty() && is_by_row(view, id) {
+        return pieces_of(view, id, columns);
+    }
     let result = stored(view, id, columns, with, user)?;
     let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[result.snapshot.id]).is_some();
     blobs_of(view, id, result, !is_granted)
@@ -88,7 +104,37 @@ pub fn manifest(
 
 /// Cut blobs, whoever asks. They are as small as the result, where a shard's own are as large as the snapshot.
 pub fn cut_manifest(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
+    if is_by_row(view, id) {
+        return pieces_of(view, id, columns);
+    }
     blobs_of(view, id, stored(view, id, columns, &[], None)?, true)
+}
+
+fn is_by_row(view: View, id: JobId) -> bool {
+    view.tables.jobs.job(id).is_ok_and(|job| !view.algorithms.is_by_vertex(&job.line.algorithm))
+}
+
+/// The blobs of a result that is not keyed by vertex. They hold nothing but its rows.
+fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
+    let (output, answer) = present_output(view, view.tables.jobs.job(id)?)?;
+    if answer.pieces.iter().map(|&count| count as usize).sum::<usize>() > MAX_MANIFEST_CHUNKS {
+        return Err(ErrorKind::Refused.because(format!(
+            "job {id} is stored in more than {MAX_MANIFEST_CHUNKS} pieces; use `phantom export`"
+        )));
+    }
+    let holders = view.replication.holders(output).unwrap_or_default();
+    let of_shard = |((shard, &count), holders): ((u32, &u32), Vec<NodeId>)| {
+        (0..count)
+            .map(move |piece| locate(view, blob_name(output.blob(shard, piece.into())), holders.clone()))
+    };
+    Ok(Manifest {
+        columns: columns.to_vec(),
+        has_chosen_columns: true,
+        decimals: BTreeMap::new(),
+        rows: answer.rows,
+        parts: Vec::new(),
+        pieces: (0..).zip(&answer.pieces).zip(holders).flat_map(of_shard).collect(),
+    })
 }
 
 fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
@@ -127,12 +173,21 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
         }
     };
     let shards = 0..snapshot.shards.len() as u32;
-    let parts =
-        if is_cut { shards.map(cut_part).collect::<Result<_>>()? } else { shards.map(part).collect() };
+    // A shard's own ids would be nearly all that a small result's reader fetches.
+    let is_small = properties.is_empty()
+        && answer.rows.saturating_add(FEW_ROWS).saturating_mul(SMALL_ONE_IN) < snapshot.vertices()
+        && of_output
+            .iter()
+            .zip(&of_ids)
+            .all(|(nodes, of_ids)| !nodes.is_empty() && nodes.iter().all(|node| of_ids.contains(node)));
+    let parts = match is_cut || is_small {
+        true => shards.map(cut_part).collect::<Result<_>>()?,
+        false => shards.map(part).collect(),
+    };
     let fields = Vec::from_iter(properties.iter().map(|&field| snapshot.fields[field].clone()));
     let decimals = decimal::paired(&fields, &properties).filter(|(.., digits)| digits.is_some());
     let decimals = decimals.map(|(field, ..)| (field.name.clone(), field.precision)).collect();
-    Ok(Manifest { columns, has_chosen_columns, decimals, rows: answer.rows, parts })
+    Ok(Manifest { columns, has_chosen_columns, decimals, rows: answer.rows, parts, pieces: Vec::new() })
 }
 
 /// What a job's result says of its snapshot.
@@ -209,6 +264,7 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
             line: job.line.clone(),
             submitted_at,
             output,
+            pieces: job.output().map(|(_, answer)| answer.pieces.clone()).unwrap_or_default(),
             may_name_source: may_name_source(view, job),
         });
     }
@@ -259,6 +315,24 @@ pub fn routes_on_either_side(view: View, objects: &[Object]) -> Vec<Route> {
         return routes_by(view, objects, |nodes| roster.cut_off_addresses(nodes));
     }
     routes(view, objects)
+}
+
+/// Each output with the holders of its part for the shard of a `route`, on the same side of any cut as that.
+pub fn parts_at(view: View, outputs: &[Object], route: &Route) -> Vec<(Object, Vec<Address>)> {
+    let roster = view.members.roster();
+    let addresses = |nodes: Vec<NodeId>| {
+        let cut_off = roster.cut_off_addresses(&nodes);
+        if cut_off.iter().any(|node| route.sources.contains(node)) {
+            cut_off
+        } else {
+            roster.addresses(&nodes)
+        }
+    };
+    outputs
+        .iter()
+        .copied()
+        .zip(view.replication.holders_of_shard(outputs, route.shard).into_iter().map(addresses))
+        .collect()
 }
 
 fn routes_by(view: View, objects: &[Object], addresses: impl Fn(&[NodeId]) -> Vec<Address>) -> Vec<Route> {

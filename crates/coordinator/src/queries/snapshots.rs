@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_api::{
-    self as api, ErrorKind, Graph, JobId, LoadRequest, LoadStatus, NOT_LOADED_LATELY, NOT_YOURS, Result,
+    self as api, ErrorKind, Graph, JobId, LoadRequest, LoadStatus, Mention, NOT_LOADED_LATELY, Result,
 };
 use phantom_ingest::Source;
 use phantom_layout::{Census, Mirroring};
@@ -14,9 +14,10 @@ use super::interrupted;
 use super::presence::Presence;
 use crate::admission::CheckedBatch;
 use crate::definition::Definition;
-use crate::ids::LoadKey;
+use crate::ids::{LoadKey, Name};
+use crate::names;
 use crate::placement;
-use crate::rights::{self, Rights};
+use crate::rights;
 use crate::runs::{Group, Layout, Progress, memory};
 use crate::scheduler::Scheduler;
 use crate::sizing::Stored;
@@ -35,21 +36,25 @@ pub enum Holder<'a> {
 /// The snapshots that `user` may use.
 pub fn graphs(view: View, user: Option<&str>) -> Vec<Graph> {
     let granted = view.tables.snapshots.listed().filter(|it| rights::to_snapshot(view, user, it).is_some());
-    granted.map(|snapshot| graph(view, snapshot, user)).collect()
+    let contested = names::contested(view);
+    let is_shadowed = |name: Name| {
+        contested.contains(name.text) && names::meant(view, user, name.text.into()).ok() != Some(name)
+    };
+    granted.map(|it| Graph { shadowed: is_shadowed(it.full_name()), ..graph(view, it, user) }).collect()
 }
 
 /// How many nodes would share a graph, and the snapshot with this name, which `user` must be able to use. Of the `used`
 /// results, it knows those that they may read.
 pub fn sizing_of(
     view: View,
-    name: Option<&str>,
+    mention: Option<Mention>,
     user: Option<&str>,
     used: &BTreeSet<JobId>,
 ) -> Result<(usize, Option<Stored>)> {
     let used =
         used.iter().filter_map(|&id| view.tables.jobs.job(id).ok()).filter(|job| rights::owns(user, job));
     let snapshot =
-        name.map(|name| rights::named(view, user, name)).transpose()?.map(|(snapshot, _)| snapshot);
+        mention.map(|it| names::snapshot(view, user, it)).transpose()?.map(|(snapshot, _)| snapshot);
     let stored = |snapshot: &SnapshotRecord| Stored {
         graph: snapshot.graph.clone(),
         vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices.into()).collect(),
@@ -81,7 +86,8 @@ fn census_on_ring(view: View, snapshot: &SnapshotRecord) -> Option<(Census, Vec<
     let is_same = |layout: &&Layout| layout.group.peers(0).ranks == ranks;
     let kept = view.runs.layouts_of(snapshot.id()).find(is_same).map(|layout| layout.censuses.most);
     let is_as_loaded = |&(nodes, _): &(usize, Census)| {
-        nodes == ring.nodes().len() && assignment == placement::assign_in_runs(assignment.len(), ring.nodes())
+        nodes == group.nodes().len()
+            && assignment == placement::assign_in_runs(assignment.len(), group.nodes())
     };
     let census = kept.or(snapshot.first_layout.filter(is_as_loaded).map(|(_, census)| census))?;
     Some((census, ranks.to_vec()))
@@ -150,16 +156,22 @@ pub fn load_status(view: View, request: &Request) -> Result<Option<api::Load>> {
 
 /// How far a load is that repeats a snapshot. Like any other, it is done only when that is on two machines.
 pub fn repeat_status(view: View, graph: Graph) -> api::Load {
-    if view.tables.snapshots.named(&graph.name).is_ok_and(|snapshot| !is_durable(view, snapshot.id())) {
+    let name = Name { loader: graph.user.as_deref(), text: &graph.name };
+    if view.tables.snapshots.named(name).is_ok_and(|snapshot| !is_durable(view, snapshot.id())) {
         let reason = "the snapshot is there, and the load waits until all of it is on two machines again";
         return api::Load::Loading { progress: 1.0, waiting: Some(reason.into()) };
     }
     api::Load::Done { graph }
 }
 
+/// The snapshot of which a load may be a repeat.
+pub fn meant_by_load<'a>(view: View<'a>, request: &LoadRequest) -> Option<&'a SnapshotRecord> {
+    view.tables.snapshots.named(names::repeatable(view, request.user.as_deref(), &request.name)?).ok()
+}
+
 /// Whether a repeat that waits for the snapshot of this name can now succeed, or must load it afresh.
-pub fn is_repeat_due(view: View, name: &str) -> bool {
-    let id = view.tables.snapshots.named(name).ok().map(SnapshotRecord::id);
+pub fn is_repeat_due(view: View, request: &LoadRequest) -> bool {
+    let id = meant_by_load(view, request).map(SnapshotRecord::id);
     id.is_none_or(|id| is_durable(view, id) || view.presence_of(id) != Presence::Here)
 }
 
@@ -176,15 +188,15 @@ pub fn asked_for_with<'a>(view: View<'a>, key: &LoadKey) -> Option<&'a Load> {
 }
 
 /// What has this name, if a load by `user` could be a repeat of it: their own load, or a whole snapshot to which they have
-/// all rights. The operator repeats nothing of a user's, and takes the name instead.
+/// all rights.
 pub fn repeatable<'a>(view: View<'a>, name: &str, user: Option<&str>) -> Option<Holder<'a>> {
+    let name = names::repeatable(view, user, name)?;
     if let Some(load) = view.loads.named(name) {
         return load.loaders().any(|loader| loader == user).then_some(Holder::Load(load));
     }
     let (snapshot, rights) = rights::named(view, user, name).ok()?;
-    let is_taken_over = user.is_none() && snapshot.graph.user.is_some() && !snapshot.origin.is_of_operator();
     let is_whole = view.presence_of(snapshot.id()) == Presence::Here;
-    (rights.is_all() && is_whole && !is_taken_over).then_some(Holder::Snapshot(snapshot))
+    (rights.is_all() && is_whole).then_some(Holder::Snapshot(snapshot))
 }
 
 /// The operator's request as that of a user, if it would make that user's lost snapshot again. Their jobs can run only on their own.
@@ -194,16 +206,24 @@ pub fn reload_for_owner(
     planned: &Planned,
     mirroring: Mirroring,
 ) -> Option<Request> {
-    let lost = view.tables.snapshots.named(&request.load.name).ok()?;
-    let owner = lost.graph.user.as_deref().filter(|_| request.load.user.is_none())?;
-    let has_begun = interrupted::asked_for_by(view, request).is_some_and(|load| load.user == lost.graph.user);
-    let asked = Definition::of_plan(planned, mirroring, Some(owner));
-    Definition::of_snapshot(lost)
-        .check_is_same(&asked)
-        .ok()
-        .filter(|()| has_begun || view.presence_of(lost.id()) != Presence::Here)?;
+    if request.load.user.is_some() {
+        return None;
+    }
+    let text = request.load.name.as_str();
+    let begun = interrupted::asked_for_by(view, request).map(|load| load.full_name());
+    let has_own = names::meant(view, None, text.into()).is_ok_and(|name| name.loader.is_none());
+    let is_due = |lost: &&SnapshotRecord| match begun {
+        Some(name) => name == lost.full_name(),
+        None => !has_own && view.presence_of(lost.id()) != Presence::Here,
+    };
+    let is_same = |lost: &&SnapshotRecord| {
+        let asked = Definition::of_plan(planned, mirroring, lost.graph.user.as_deref());
+        view.loads.named(lost.full_name()).is_none()
+            && Definition::of_snapshot(lost).check_is_same(&asked).is_ok()
+    };
+    let lost = view.tables.snapshots.namesakes(text).filter(is_due).rfind(is_same)?;
     let mut request = request.clone();
-    request.load.user = Some(owner.into());
+    request.load.user = Some(lost.graph.user.clone()?);
     Some(request)
 }
 
@@ -221,16 +241,14 @@ pub fn check_may_take_name(
     user: Option<&str>,
     asked: Option<&Definition>,
 ) -> Result<()> {
-    // The operator takes a name from any user.
-    let is_in_the_way = |holder: &Option<String>| user.is_some() || holder.is_none();
-    if view.loads.named(name).is_some_and(|load| is_in_the_way(&load.user)) {
+    let taken = names::taken_for(view, user, name);
+    if view.loads.named(taken).is_some() {
         return Err(ErrorKind::Conflict.because(format!("snapshot {name} is already being loaded")));
     }
-    let mut namesakes = view.tables.snapshots.listed().filter(|snapshot| snapshot.graph.name == *name);
-    if namesakes.any(|snapshot| is_in_the_way(&snapshot.graph.user)) {
-        check_may_replace(view, view.tables.snapshots.named(name)?, user, asked)?;
-    }
-    Ok(())
+    view.tables
+        .snapshots
+        .named(taken)
+        .map_or(Ok(()), |snapshot| check_may_replace(view, snapshot, user, asked))
 }
 
 /// How the load of a command came out. It is `None` if that certainly has not ended.
@@ -302,61 +320,13 @@ pub fn name_is_taken(view: View, snapshot: &SnapshotRecord, difference: &str) ->
         .because(format!("snapshot {name} exists, {difference}; remove it or choose another name{absence}"))
 }
 
-/// Refuses a batch for a snapshot, or a load, that its submitter may not use or that is not of the user whom they expect.
-/// All users share the names, so anyone could otherwise take tomorrow's, and have the night answered from a graph of their
-/// choosing. Returns the submitter's rights, and the loader.
-pub fn check_loader(view: View, batch: &CheckedBatch) -> Result<(Rights, Option<String>)> {
-    let name = &batch.graph;
-    let loader = match view.loads.named(name) {
-        Some(load) => Some(&load.user),
-        None => view.tables.snapshots.named(name).ok().map(|snapshot| &snapshot.graph.user),
-    };
-    let loader = loader.ok_or_else(|| rights::no_snapshot(name))?;
-    let own = view.tables.snapshots.once_named(name).find(|snapshot| snapshot.graph.user == batch.user);
-    if let Some(own) = own.filter(|_| *loader != batch.user) {
-        return Err(ErrorKind::Conflict.because(format!(
-            "the operator has taken the name {name}, and your snapshot is now called {}; submit to that, or remove it \
-             if you mean the one that has the name now",
-            own.graph.name
-        )));
-    }
-    let rights = rights::to_name(view, batch.user.as_deref(), name)?;
-    check_is_expected(view, name, loader.as_deref(), batch.user.as_deref(), batch.loaded_by.as_deref())?;
-    Ok((rights, loader.clone()))
-}
-
-/// Refuses to answer `user` from the snapshot of a `loader` who is not themselves, the operator or the one that they have named.
-pub fn check_is_expected(
-    view: View,
-    name: &str,
-    loader: Option<&str>,
-    user: Option<&str>,
-    loaded_by: Option<&str>,
-) -> Result<()> {
-    let is_of_operator = match view.loads.named(name).filter(|load| load.user.as_deref() == loader) {
-        Some(load) => load.is_for_owner,
-        None => view.tables.snapshots.named(name).is_ok_and(|snapshot| snapshot.origin.is_of_operator()),
-    };
-    let reason = match (loader, loaded_by) {
-        (_, None) if user.is_none() && is_of_operator => return Ok(()),
-        (Some(loader), None) if user != Some(loader) => format!(
-            "snapshot {name} was loaded by the user {loader}, {NOT_YOURS}; if you mean theirs, say \
-             `--loaded-by {loader}`, and otherwise load yours under another name or have theirs removed"
-        ),
-        (_, Some(expected)) if loader != Some(expected) => {
-            let loader = loader.unwrap_or("the operator");
-            format!("snapshot {name} was loaded by {loader}, who is not the user that `--loaded-by` names")
-        }
-        _ => return Ok(()),
-    };
-    Err(ErrorKind::Conflict.because(reason))
-}
-
 /// Refuses a batch that awaits a load, unless one is running or has just succeeded. Tonight's may have failed where nobody
 /// looks, and the name may still be last night's.
 pub fn check_is_recent(view: View, batch: &CheckedBatch) -> Result<()> {
-    let name = &batch.graph;
-    let Some(within) = batch.loaded_within.filter(|_| view.loads.named(name).is_none()) else {
+    let user = batch.user.as_deref();
+    let meant = names::meant(view, user, batch.mention());
+    let is_loading = meant.as_ref().is_ok_and(|&name| view.loads.named(name).is_some());
+    let Some(within) = batch.loaded_within.filter(|_| !is_loading) else {
         return Ok(());
     };
     // One that is submitted again under its key may be joined for as long as it runs, and as long after as a load counts.
@@ -366,8 +336,8 @@ pub fn check_is_recent(view: View, batch: &CheckedBatch) -> Result<()> {
     if since_end.is_some_and(|millis| Duration::from_millis(millis) <= within) {
         return Ok(());
     }
-    let user = batch.user.as_deref();
-    let (snapshot, _) = rights::named(view, user, name)?;
+    let (snapshot, _) = rights::named(view, user, meant?)?;
+    let name = &batch.graph;
     let age = snapshot.origin.age([snapshot.graph.user.as_deref(), user], view.cx);
     if age.is_some_and(|age| age <= within) {
         return Ok(());
@@ -402,11 +372,9 @@ pub fn check_may_fit(view: View, source: &Source, mirroring: Mirroring) -> Resul
 
 /// What `user` is told of a snapshot.
 pub fn graph(view: View, snapshot: &SnapshotRecord, user: Option<&str>) -> Graph {
-    // Earlier releases kept one row for each edge, and did not record it.
-    let rows = snapshot.graph.rows.max(snapshot.graph.edges);
     let lost = view.is_lost(snapshot.id());
     let may_return = lost && view.presence_of(snapshot.id()) != Presence::Gone;
-    let mut graph = Graph { lost, may_return, rows, ..snapshot.graph.clone() };
+    let mut graph = Graph { lost, may_return, ..snapshot.graph.clone() };
     if !snapshot.may_be_removed_by(user) {
         let rights = rights::to_snapshot(view, user, snapshot);
         for columns in [&mut graph.columns, &mut graph.edge_columns] {

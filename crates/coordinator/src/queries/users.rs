@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_api::{Grant, Graph, Quota, Resource, Result};
+use phantom_api::{Grant, Quota, Resource, Result};
 use phantom_format::columns::Field;
 use phantom_ingest::Source;
 use phantom_protocol::Allowance;
@@ -51,11 +51,9 @@ pub fn allow_load(view: View, user: &str, name: &str, bytes: u64) -> Result<()> 
 
 /// A load counts in place of the lost snapshot that it will replace. One of the name `asked_for` is about to begin.
 fn is_being_replaced(view: View, snapshot: &SnapshotRecord, asked_for: Option<&str>) -> bool {
-    let Graph { name, user, .. } = &snapshot.graph;
+    let name = snapshot.full_name();
     !snapshot.removed
-        && (snapshot.is_superseded
-            || asked_for == Some(name)
-            || view.loads.named(name).is_some_and(|load| load.user == *user))
+        && (snapshot.is_superseded || asked_for == Some(name.text) || view.loads.named(name).is_some())
 }
 
 /// Refuses a user's new load if the catalogue has no room for the names of its `fields`, beside those of the user's other
@@ -161,8 +159,10 @@ fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
     };
     let mut counted = BTreeSet::new();
     let loaded = view.tables.snapshots.iter().filter(is_theirs).map(|snapshot| {
-        let shared = snapshot.splits.iter().filter(|split| !counted.insert(split.object()));
-        snapshot.bytes_kept() - shared.map(|split| split.bytes).sum::<u64>()
+        let splits = snapshot.splits.iter().map(|split| (split.object(), split.bytes));
+        let segments = snapshot.segments().map(|segment| (segment.id.objects()[0], segment.bytes));
+        let shared = splits.chain(segments).filter(|&(object, _)| !counted.insert(object));
+        snapshot.bytes_kept().saturating_sub(shared.map(|(_, bytes)| bytes).sum())
     });
     let loading = view.loads.of_user(user).map(|load| load.source.bytes());
     loaded.chain(loading).fold(view.tables.jobs.quotas().result_bytes(user), u64::saturating_add)

@@ -236,6 +236,11 @@ impl Inventory {
         self.unsettled.remove(&object);
     }
 
+    /// Notes that an object may belong elsewhere now.
+    pub fn unsettle(&mut self, object: Object) {
+        self.unsettled.extend(self.entries.contains_key(&object).then_some(object));
+    }
+
     pub fn unsettle_all(&mut self) {
         if self.unsettled.len() < self.entries.len() {
             self.unsettled = self.entries.keys().copied().collect();

@@ -10,6 +10,7 @@ mod departure;
 mod entry;
 mod inventory;
 mod repair;
+mod segments;
 mod shared;
 mod survey;
 mod unlisted;
@@ -18,6 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use phantom_format::graph::Series;
 use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
 use phantom_storage::{Kind, Object, Stock};
 
@@ -51,6 +53,8 @@ pub struct Replication {
     unlisted: Unlisted,
     snapshots: BTreeMap<RunId, Sharding>,
     shared: BTreeMap<Object, Shared>,
+    /// By object of a segment, the snapshots that list it.
+    segment_listers: BTreeMap<Object, BTreeSet<RunId>>,
     /// Whether the ring has changed under those, and they have yet to be placed on it.
     must_place_splits: bool,
     /// What the copies that have been placed on the present ring leave free, once there are any.
@@ -68,12 +72,14 @@ pub struct Replication {
 struct Sharding {
     /// One piece for each shard, which is what an output or a checkpoint has.
     single_pieces: Arc<[u32]>,
-    /// The size of an average shard, without the splits.
-    shard_bytes: u64,
+    /// What one copy takes, without the splits and the segments.
+    own_bytes: u64,
+    /// An object of each of its segments, and what a copy of that segment takes.
+    segment_bytes: Vec<(Object, u64)>,
     /// Where the shards belong on the present ring, once someone has asked.
     replicas: Option<Arc<ByShard>>,
-    /// The shared objects that it needs.
-    splits: Vec<Object>,
+    /// The objects that its jobs read. Once it has been removed, that is only its ids.
+    needed: Vec<Object>,
 }
 
 /// One node's part in repair.
@@ -129,6 +135,19 @@ impl Replication {
         self.inventory.get(object).map(|entry| entry.arrangement.whole()).or_else(of_preview)
     }
 
+    /// The same for one shard of each of some stored objects.
+    pub fn holders_of_shard(&self, objects: &[Object], shard: u32) -> Vec<Vec<NodeId>> {
+        let mut known = BTreeMap::new();
+        let holders = |&object: &Object| {
+            let Some(Entry { arrangement, .. }) = self.inventory.get(object) else { return Vec::new() };
+            known
+                .entry(arrangement.id())
+                .or_insert_with(|| arrangement.whole().swap_remove(shard as usize))
+                .clone()
+        };
+        objects.iter().map(holders).collect()
+    }
+
     /// The nodes with a whole copy of each shard of a snapshot: of its body or, once that is removed, of its ids.
     pub fn snapshot_holders(&self, snapshot: RunId) -> ByShard {
         self.holders(snapshot.body()).or_else(|| self.holders(snapshot.ids())).expect("a snapshot has ids")
@@ -176,7 +195,7 @@ impl Replication {
     /// report of damage to it, that is not known until the next listing.
     pub fn is_durable(&self, object: Object, members: &Membership) -> bool {
         let is_spread = |entry: &Entry| entry.arrangement.is_spread(members);
-        let is_settled = self.inventory.is_settled(object) && !members.doubts_its_ring();
+        let is_settled = self.inventory.is_settled(object);
         self.inventory.get(object).is_some_and(|entry| is_settled || is_spread(entry))
             && self.workers.values().all(|worker| !worker.spoilt.contains(&object))
     }
@@ -244,17 +263,32 @@ impl Replication {
         let id = record.id();
         self.remove_preview(id);
         let shards = &record.shape.shards;
+        self.hold_segments(record, holders);
         for (object, pieces) in record.series() {
-            if object == id.ids() || !record.removed {
+            if (object == id.ids() || !record.removed) && !self.segment_listers.contains_key(&object) {
                 self.inventory.insert(object, id, pieces.into(), holders);
             }
         }
         record.splits.iter().for_each(|split| self.hold(split));
-        let splits = record.splits.iter().map(StoredSplit::object).collect();
+        let mut needed = if record.removed { vec![id.ids()] } else { record.shape.read_objects() };
+        needed.extend(record.splits.iter().map(StoredSplit::object));
         let single_pieces = vec![1; shards.len()].into();
-        let in_splits = record.splits.iter().map(|split| split.bytes).sum();
-        let shard_bytes = record.bytes_kept().saturating_sub(in_splits) / shards.len().max(1) as u64;
-        self.snapshots.insert(id, Sharding { single_pieces, shard_bytes, replicas: None, splits });
+        let segment_bytes = Vec::from_iter(record.segments().map(|it| (it.id.objects()[0], it.bytes)));
+        let shared = record.splits.iter().map(|split| split.bytes).chain(segment_bytes.iter().map(|it| it.1));
+        let own_bytes = record.bytes_kept().saturating_sub(shared.sum());
+        self.snapshots
+            .insert(id, Sharding { single_pieces, own_bytes, segment_bytes, replicas: None, needed });
+    }
+
+    /// Notes that only the ids of a snapshot are needed from now on.
+    pub fn note_removal(&mut self, id: RunId, roster: &Roster, cx: &mut Context) {
+        self.snapshots.entry(id).and_modify(|sharding| sharding.needed = vec![id.ids()]);
+        // A node drops what it has made of a snapshot when it is told to delete any series of that. If the body lives on as a
+        // segment, it is told of the series that such a snapshot never has.
+        let holders = self.inventory.get(id.body()).into_iter().flat_map(|entry| entry.arrangement.holders());
+        for session in holders.filter_map(|node| roster.session_of(node)) {
+            cx.delete_after_commit(session, id.series(Series::Blocks));
+        }
     }
 
     /// Notes where a load that is under way has stored its topology.
@@ -271,6 +305,14 @@ impl Replication {
         self.inventory.insert(object, snapshot, self.snapshots[&snapshot].single_pieces.clone(), holders);
     }
 
+    /// The same for an output that may have several [pieces](phantom_protocol::Answer::pieces) in a shard.
+    pub fn add_output(&mut self, object: Object, snapshot: RunId, pieces: &[u32], holders: &[Vec<NodeId>]) {
+        match pieces {
+            [] => self.add(object, snapshot, holders),
+            _ => self.inventory.insert(object, snapshot, pieces.into(), holders),
+        }
+    }
+
     /// Stops listing an object, and has its holders delete it once the catalogue no longer refers to it.
     pub fn discard(&mut self, object: Object, roster: &Roster, cx: &mut Context) {
         let Some(entry) = self.inventory.remove(object) else { return };
@@ -279,8 +321,6 @@ impl Replication {
         }
         if object == entry.snapshot.ids() {
             self.snapshots.remove(&entry.snapshot);
-        } else if object == entry.snapshot.body() {
-            self.snapshots.entry(entry.snapshot).and_modify(|sharding| sharding.splits.clear());
         }
     }
 
@@ -305,10 +345,15 @@ impl Replication {
         }
         let copies = members.copies().min(members.ring().machines());
         let holders = self.snapshot_holders(snapshot);
+        let Sharding { own_bytes, segment_bytes, .. } = &self.snapshots[&snapshot];
+        let beside =
+            segment_bytes.iter().filter(|&&(object, _)| self.listers(object).next_back() == Some(snapshot));
+        let shard_bytes =
+            (own_bytes + beside.map(|(_, bytes)| bytes).sum::<u64>()) / holders.len().max(1) as u64;
         let room = self.room.get_or_insert_with(|| members.roster().disk_room());
         let sharding = self.snapshots.get_mut(&snapshot).expect("the snapshot is listed");
         let replicas =
-            placement::replicas_within(&holders, members.storing_ring(), copies, sharding.shard_bytes, room);
+            placement::replicas_within(&holders, members.storing_ring(), copies, shard_bytes, room);
         sharding.replicas.insert(Arc::new(replicas)).clone()
     }
 
@@ -511,6 +556,7 @@ impl Replication {
 
     fn plan_repair(&mut self, object: Object, plan: &mut RepairPlan, members: &Membership) {
         let Some(&Entry { snapshot, .. }) = self.inventory.get(object) else { return };
+        let snapshot = self.listers(object).next_back().unwrap_or(snapshot);
         if let Some(Sharding { replicas: None, single_pieces, .. }) = self.snapshots.get(&snapshot) {
             plan.note_placement(single_pieces.len());
         }

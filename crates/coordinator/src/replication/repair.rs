@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
-use phantom_protocol::{RepairTask, RunId, StoredSplit};
-use phantom_storage::{Object, Want};
+use phantom_protocol::{RepairTask, RunId};
+use phantom_storage::{Kind, Object, Want};
 use phantom_transport::Address;
 
 use super::arrangement::{Arrangement, ArrangementId};
@@ -31,8 +31,7 @@ const STEPS_TO_PLACE: usize = 4;
 
 /// Whether an object is a snapshot's topology and properties or its edge columns, which are far larger than anything else.
 fn is_body(object: Object) -> bool {
-    let snapshot = RunId(object.run);
-    [snapshot.body(), snapshot.rows(), snapshot.origins()].contains(&object) || StoredSplit::names(object)
+    object.kind == Kind::Snapshot && object != RunId(object.run).ids()
 }
 
 /// A shard's replicas, with a node that sits out and has a `whole` copy in place of one that would have to fetch it. That

@@ -79,8 +79,7 @@ impl Replication {
 
     /// Every object that the jobs on a snapshot may need. Those that it lacks are not listed.
     pub fn objects_of(&self, snapshot: RunId) -> impl Iterator<Item = Object> {
-        let splits = self.snapshots.get(&snapshot).map_or(&[][..], |sharding| &sharding.splits);
-        let series = snapshot.all_series().into_iter().filter(move |&object| object != snapshot.origins());
-        series.chain(splits.iter().copied())
+        let needed = self.snapshots.get(&snapshot).map(|sharding| sharding.needed.iter().copied());
+        needed.into_iter().flatten()
     }
 }

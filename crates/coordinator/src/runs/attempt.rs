@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::JobId;
-use phantom_ingest::Summary;
+use phantom_ingest::{Numbered, Summary};
 use phantom_protocol::{
     Allowance, Event, ExportFile, Fault, PassReport, RouteVersion, RunId, SilentMount, Usage,
 };
@@ -23,6 +23,9 @@ use crate::placement::ByShard;
 
 /// The weight of the latest sample of how busy the cores are, so that one short lull does not start a pass.
 const LATEST_SAMPLE: f64 = 1.0 / 3.0;
+
+/// Going on from stored ids takes about this part of the time that it took to get to them.
+const RECALLED_ONE_IN: u32 = 6;
 
 /// What an attempt is an attempt at.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -62,8 +65,6 @@ pub struct Attempt {
     pub is_spoilt: bool,
     /// The members that have yet to report their part complete.
     pub(super) unfinished: BTreeSet<NodeId>,
-    /// While a member is silent and the attempt is stalled: what the others have reported meanwhile.
-    pub(super) deferred: Option<Vec<(NodeId, Event)>>,
 }
 
 /// The members' reports, merged. This is all that differs between the kinds of attempt.
@@ -88,6 +89,10 @@ pub struct LoadProgress {
     with_layout: usize,
     /// The most memory that a member has said that it needs after storing its topology.
     needed_memory: u64,
+    /// How many members have stored their ids, rank 0's word of them, and when the last had.
+    with_ids: usize,
+    numbered: Option<Arc<Numbered>>,
+    numbered_at: Option<Duration>,
     /// How many members have stored their topology, and what rank 0 knew of the snapshot when it had.
     topologies: usize,
     early_summary: Option<Summary>,
@@ -113,6 +118,8 @@ pub struct LayoutProgress {
     pub censuses: Censuses,
     /// How much topology the members have fetched from other nodes.
     pub fetched_bytes: u64,
+    /// Whether it has the seats of an earlier layout, so that most members have their parts already.
+    pub is_mending: bool,
 }
 
 pub struct PassProgress {
@@ -131,6 +138,8 @@ pub struct PassProgress {
     pub storing: Storing,
     /// When it first reported a superstep. One that resumes does so as soon as it has read its checkpoint.
     pub first_reached_at: Option<Duration>,
+    /// The share of its work that its program first said was done, and the latest. Few programs can tell.
+    pub advanced: Option<(f64, f64)>,
     /// The seconds that it has computed for, each divided among the passes on its layout at the time.
     pub served: f64,
     /// The share of the time for which the first member's cores have lately been busy, with whatever work.
@@ -155,6 +164,8 @@ pub struct PassProgress {
 
 /// A report that the rest of the coordinator must act on.
 pub enum Milestone {
+    /// Every member of a load has stored its ids.
+    Numbered,
     /// Every member of a load has stored its topology, and needs no more than so much memory from now on.
     Topology(u64),
     /// Every member of a load has stored its first columns.
@@ -169,6 +180,8 @@ pub enum Milestone {
     Stored,
     /// A member has evaluated a pass's filters, which keep so many of so many vertices.
     Selected(Vec<u64>, u64),
+    /// A pass needs no more than so much memory from now on.
+    Needs(u64),
     /// A pass has stopped computing, and leaves room for another.
     Computed,
     /// A file of an export is staged.
@@ -193,6 +206,20 @@ impl Attempt {
     pub fn stored_topology(&self) -> Option<&Summary> {
         let Progress::Load(load) = &self.progress else { return None };
         load.early_summary.as_ref().filter(|_| load.topologies == self.group.nodes().len())
+    }
+
+    /// The numbering of a load whose members have all stored their ids.
+    pub fn numbered(&self) -> Option<&Arc<Numbered>> {
+        let Progress::Load(load) = &self.progress else { return None };
+        load.numbered.as_ref().filter(|_| load.numbered_at.is_some())
+    }
+
+    /// About how much of its time so far a later attempt would have to spend again, if this is an attempt at a load.
+    pub fn unsaved_time(&self, now: Duration) -> Duration {
+        let Progress::Load(LoadProgress { numbered_at: Some(at), .. }) = self.progress else {
+            return now - self.started_at;
+        };
+        now - at + (at - self.started_at) / RECALLED_ONE_IN
     }
 
     /// Whether it is an attempt at a load that has stored the vertex table, so that filters can read it.
@@ -245,6 +272,10 @@ impl Attempt {
         pass.censuses.most.vertices * (pass.demands.len().div_ceil(4) + size_of::<u64>()) as u64
     }
 
+    pub fn is_mending(&self) -> bool {
+        matches!(&self.progress, Progress::Layout(layout) if layout.is_mending)
+    }
+
     pub fn is_computing(&self) -> bool {
         self.pass().is_some_and(|(_, progress)| progress.is_computing)
     }
@@ -269,10 +300,6 @@ impl Attempt {
             Some((_, pass)) => pass.reached == 0 || pass.storing.since().is_some() || self.awaits_commit(),
             None => !matches!(self.work, Work::Layout(_)),
         }
-    }
-
-    pub fn is_stalled(&self) -> bool {
-        self.deferred.is_some()
     }
 
     /// Its members, and the nodes that it stores on.
@@ -321,6 +348,12 @@ impl Attempt {
                 load.held_up.extend(mount.map(|mount| (node, mount)));
                 return hangs.then_some(Milestone::Hung);
             }
+            (Progress::Load(load), Event::Numbered(numbered)) => {
+                load.with_ids += 1;
+                load.numbered = load.numbered.take().or(numbered);
+                load.numbered_at = (load.with_ids == members).then_some(now);
+                return load.numbered_at.map(|_| Milestone::Numbered);
+            }
             (Progress::Load(load), Event::ColumnsStored) => {
                 load.with_columns += 1;
                 return (load.with_columns == members).then_some(Milestone::Columns);
@@ -341,7 +374,11 @@ impl Attempt {
                 pass.first_reached_at.get_or_insert(now);
                 return Some(Milestone::Superstep(superstep));
             }
-            (Progress::Pass(_), Event::Advanced(share)) => return Some(Milestone::Advanced(share)),
+            (Progress::Pass(pass), Event::Advanced(share)) => {
+                let at_start = if pass.resumed_from.is_some() { share } else { 0.0 };
+                pass.advanced.get_or_insert((at_start, share)).1 = share;
+                return Some(Milestone::Advanced(share));
+            }
             (Progress::Pass(pass), Event::Checkpointed(superstep, answered, _)) => {
                 let is_whole = pass.stored.note_checkpoint(node, superstep, answered, members);
                 pass.storing.checkpoint.take_if(|_| is_whole);
@@ -356,6 +393,7 @@ impl Attempt {
             (Progress::Pass(_), Event::Selected(kept, vertices)) => {
                 return Some(Milestone::Selected(kept, vertices));
             }
+            (Progress::Pass(_), Event::Needs(bytes)) => return Some(Milestone::Needs(bytes)),
             (Progress::Pass(pass), Event::Saving(superstep)) => {
                 pass.saving = superstep;
                 pass.saving_since = now;
@@ -434,7 +472,6 @@ impl Attempt {
             building,
             used_at: now,
             vacated_since: None,
-            is_stalled: false,
         })
     }
 }
@@ -458,6 +495,7 @@ impl PassProgress {
             saving_since: Duration::ZERO,
             storing: Storing::default(),
             first_reached_at: None,
+            advanced: None,
             served: 0.0,
             busy: 1.0,
             ended: BTreeMap::new(),
@@ -470,6 +508,11 @@ impl PassProgress {
             report: PassReport::default(),
             stored: Stored::default(),
         }
+    }
+
+    /// How many passes have run at once on its layout, on average over the `seconds` since it began.
+    pub fn overlap(&self, seconds: f64) -> f64 {
+        (seconds / self.served.max(f64::EPSILON)).max(1.0)
     }
 
     /// The superstep that a lane has reached, when the pass is at this one.

@@ -8,7 +8,7 @@ use phantom_transport::Address;
 
 use crate::ids::NodeId;
 use crate::membership::Membership;
-use crate::placement::ByShard;
+use crate::placement::{self, ByShard, Ring};
 
 pub struct Group {
     /// By rank.
@@ -35,16 +35,22 @@ impl Group {
         let nodes: Vec<_> =
             ring.iter().chain(storing).copied().filter(|node| assigned.contains(node)).collect();
         let rank_of: BTreeMap<_, _> = nodes.iter().copied().zip(0u32..).collect();
-        let ranks: Arc<[u32]> = assignment.iter().map(|node| rank_of[node]).collect();
+        let ranks = assignment.iter().map(|node| rank_of[node]).collect();
+        Self::seated(nodes, ranks, members)
+    }
+
+    /// The group of these nodes, by rank, in which `ranks[shard]` computes on each shard.
+    pub fn seated(nodes: Vec<NodeId>, ranks: Arc<[u32]>, members: &Membership) -> Self {
+        let ring = members.ring().nodes();
         let mut shards = vec![Vec::new(); nodes.len()];
         for (shard, &rank) in (0..).zip(&*ranks) {
             shards[rank as usize].push(shard);
         }
         Self {
-            spans_ring: nodes.len() >= ring.len().min(assignment.len()),
+            spans_ring: nodes.len() >= placement::seats(ranks.len(), ring.len()),
             addresses: members.roster().addresses(&nodes).into(),
+            rank_of: nodes.iter().copied().zip(0..).collect(),
             nodes,
-            rank_of,
             ranks,
             shards,
             ring_size: ring.len(),
@@ -68,6 +74,12 @@ impl Group {
 
     pub fn ring_size(&self) -> usize {
         self.ring_size
+    }
+
+    /// Whether nodes have joined since it was chosen, and are more than spares.
+    pub fn is_outgrown(&self, ring: &Ring) -> bool {
+        let seats = |nodes| placement::seats(self.ranks.len(), nodes);
+        seats(self.ring_size) < seats(ring.nodes().len())
     }
 
     pub fn spans_ring(&self) -> bool {

@@ -10,7 +10,7 @@ use super::Runs;
 use super::group::Group;
 use crate::context::Context;
 use crate::ids::LayoutId;
-use crate::membership::{Duty, Membership, Roster};
+use crate::membership::Roster;
 
 pub struct Layout {
     pub id: LayoutId,
@@ -24,8 +24,6 @@ pub struct Layout {
     pub building: Duration,
     /// When its passes were asked to save, so that it can be dropped.
     pub vacated_since: Option<Duration>,
-    /// Whether a member is silent, so that nothing starts on it.
-    pub(super) is_stalled: bool,
 }
 
 impl Layout {
@@ -70,11 +68,12 @@ impl Runs {
     /// Drops the layouts of a snapshot that is gone, and what is known of them.
     pub fn forget_snapshot(&mut self, snapshot: RunId, roster: &Roster, cx: &mut Context) {
         self.drop_layouts_where(|layout| layout.snapshot == snapshot, roster, cx);
+        self.forget_seatings_of(snapshot);
         self.forming_bytes.remove(&snapshot);
         self.cuts.remove(&snapshot);
     }
 
-    /// Drops the layouts, stalled or not, for which `is_doomed` holds, and stops the passes that run on them.
+    /// Drops the layouts for which `is_doomed` holds, and stops the passes that run on them.
     pub fn drop_layouts_where(
         &mut self,
         is_doomed: impl Fn(&Layout) -> bool,
@@ -88,17 +87,5 @@ impl Runs {
             self.ledger.release(&layout.group, layout.memory());
             cx.wake_scheduler();
         }
-    }
-
-    /// Drops the layouts that have a member which may no longer compute, except those that are stalled because of it.
-    pub fn drop_broken_layouts(&mut self, members: &Membership, cx: &mut Context) {
-        let is_whole = |group: &Group| {
-            group.nodes().iter().all(|&node| members.standing(node).rights().keeps == Duty::Compute)
-        };
-        self.drop_layouts_where(
-            |layout| !layout.is_stalled && !is_whole(&layout.group),
-            members.roster(),
-            cx,
-        );
     }
 }

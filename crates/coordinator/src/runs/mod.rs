@@ -6,17 +6,14 @@
 //! reports commit nothing. An attempt at a load or a layout leaves a [`Layout`] behind, which passes then run on.
 //!
 //! A pass depends on its members alone. If a node that it only stores on leaves the ring, it is
-//! [rerouted](Runs::reroute) and goes on.
-//!
-//! While a machine is silent but has not failed, the attempts and layouts that depend on it can be
-//! [stalled](Runs::stall). They keep their memory, but the scheduler no longer sees them, and so starts the same work
-//! again on the other nodes. This is a *hedge*: whichever attempt commits first counts.
+//! [rerouted](Runs::reroute) and goes on. A layout that loses a member is dropped, but its [`seats`] are remembered.
 
 mod attempt;
 mod group;
 mod layout;
 pub mod memory;
 pub mod misfits;
+mod seats;
 mod setbacks;
 mod stored;
 
@@ -31,6 +28,7 @@ pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassPr
 pub use self::group::Group;
 pub use self::layout::Layout;
 use self::memory::Ledger;
+pub use self::seats::Seating;
 use self::setbacks::Setbacks;
 use crate::context::Context;
 use crate::ids::{LayoutId, NodeId};
@@ -62,6 +60,10 @@ pub struct Launch {
 pub struct Runs {
     attempts: BTreeMap<RunId, Attempt>,
     layouts: BTreeMap<LayoutId, Layout>,
+    seatings: BTreeMap<LayoutId, Seating>,
+    latest_mending: Option<RunId>,
+    /// By spare, the layout and the rank that it prepares to take, and since when.
+    preparations: BTreeMap<NodeId, ((LayoutId, usize), Duration)>,
     ledger: Ledger,
     pub floors: misfits::Floors,
     /// The faults that each piece of work has met since it last made progress, and when the last was counted.
@@ -73,20 +75,17 @@ pub struct Runs {
     forming_bytes: BTreeMap<RunId, u64>,
     /// By snapshot, the members and the summed census of its latest layout on several nodes, even if that is gone.
     cuts: BTreeMap<RunId, (usize, Census)>,
-    /// Runs with higher numbers have begun since the latest stall.
-    stalled_since: Option<RunId>,
     /// Until when the time that has passed is counted in what passes have been served.
     served_until: Duration,
 }
 
-/// Questions. Unless they say otherwise, they leave out what is stalled.
+/// Questions.
 impl Runs {
     /// The oldest first.
     pub fn attempts(&self) -> impl Iterator<Item = &Attempt> + Clone {
-        self.attempts.values().filter(|attempt| !attempt.is_stalled())
+        self.attempts.values()
     }
 
-    /// The attempt with this number, stalled or not.
     pub fn get(&self, run: RunId) -> Option<&Attempt> {
         self.attempts.get(&run)
     }
@@ -95,13 +94,8 @@ impl Runs {
         self.attempts().find(|attempt| attempt.work == *work)
     }
 
-    /// Whether the work has a stalled attempt, which may yet go on.
-    pub fn is_stalled(&self, work: &Work) -> bool {
-        self.attempts.values().any(|attempt| attempt.is_stalled() && attempt.work == *work)
-    }
-
     pub fn layouts(&self) -> impl Iterator<Item = &Layout> {
-        self.layouts.values().filter(|layout| !layout.is_stalled)
+        self.layouts.values()
     }
 
     pub fn layouts_of(&self, snapshot: RunId) -> impl Iterator<Item = &Layout> {
@@ -126,7 +120,7 @@ impl Runs {
         self.attempts().any(|attempt| attempt.layout() == Some(layout))
     }
 
-    /// What each node has been promised, including for what is stalled.
+    /// What each node has been promised.
     pub fn ledger(&self) -> &Ledger {
         &self.ledger
     }
@@ -172,8 +166,8 @@ impl Runs {
             progress,
             has_run_alone,
             follows,
-            deferred: None,
         };
+        self.review_seatings(&attempt);
         members.engage(&attempt.nodes());
         self.ledger.promise(&attempt.group, memory);
         if let Some(layout) = attempt.layout() {
@@ -190,9 +184,7 @@ impl Runs {
         }
         let seconds = (now - std::mem::replace(&mut self.served_until, now)).as_secs_f64();
         let mut by_layout = BTreeMap::<LayoutId, Vec<&mut f64>>::new();
-        for attempt in
-            self.attempts.values_mut().filter(|attempt| attempt.is_computing() && !attempt.is_stalled())
-        {
+        for attempt in self.attempts.values_mut().filter(|attempt| attempt.is_computing()) {
             if let Progress::Pass(pass) = &mut attempt.progress {
                 by_layout.entry(pass.layout).or_default().push(&mut pass.served);
             }
@@ -203,7 +195,7 @@ impl Runs {
         }
     }
 
-    /// Takes in a member's report. That of a stalled attempt is kept until the attempt goes on.
+    /// Takes in a member's report.
     pub fn hear(
         &mut self,
         run: RunId,
@@ -212,10 +204,6 @@ impl Runs {
         now: Duration,
     ) -> Option<(Work, Milestone)> {
         let attempt = self.attempts.get_mut(&run)?;
-        if let Some(deferred) = &mut attempt.deferred {
-            deferred.push((node, event));
-            return None;
-        }
         let milestone = attempt.hear(node, event, now)?;
         Some((attempt.work.clone(), milestone))
     }
@@ -269,11 +257,13 @@ impl Runs {
     pub fn stop(&mut self, run: RunId, roster: &Roster, cx: &mut Context) {
         let attempt = self.remove(run, cx);
         self.stops.insert(attempt.work.clone(), (attempt.group.clone(), cx.now()));
-        for &node in attempt.group.nodes() {
-            roster.send(node, Order::Stop(run), cx);
-            // Part of a snapshot is of no use, and too large to wait for the next sweep of garbage.
-            if matches!(attempt.work, Work::Load(_)) && attempt.stored_snapshot().is_none() {
-                roster.send(node, Order::Delete(run.all_series().into()), cx);
+        attempt.group.nodes().iter().for_each(|&node| roster.send(node, Order::Stop(run), cx));
+        // Part of a snapshot is of no use but for its ids, and too large to wait for the next sweep of garbage.
+        if matches!(attempt.work, Work::Load(_)) && attempt.stored_snapshot().is_none() {
+            let mut useless = Vec::from(run.all_series());
+            useless.retain(|&object| object != run.ids() || attempt.numbered().is_none());
+            for node in attempt.nodes() {
+                roster.send(node, Order::Delete(useless.clone()), cx);
             }
         }
     }
@@ -283,7 +273,7 @@ impl Runs {
         self.stops.remove(work);
     }
 
-    /// Stops the attempts, stalled or not, for which `is_doomed` holds.
+    /// Stops the attempts for which `is_doomed` holds.
     pub fn stop_where(&mut self, is_doomed: impl Fn(&Attempt) -> bool, roster: &Roster, cx: &mut Context) {
         let doomed = self.attempts.values().filter(|attempt| is_doomed(attempt));
         for run in doomed.map(|attempt| attempt.run).collect::<Vec<_>>() {
@@ -291,7 +281,7 @@ impl Runs {
         }
     }
 
-    /// Stops every attempt at work that has ended, and forgets its faults.
+    /// Stops the attempts at work that has ended, and forgets its faults.
     pub fn abandon(&mut self, work: &Work, roster: &Roster, cx: &mut Context) {
         self.stop_where(|attempt| attempt.work == *work, roster, cx);
         self.forgive_faults(work);
@@ -351,7 +341,7 @@ impl Runs {
 
     /// Has the attempt at a pass save, if it has one.
     pub fn ask_for_checkpoint(&mut self, work: &Work, roster: &Roster, cx: &mut Context) {
-        for attempt in self.attempts.values_mut().filter(|it| it.work == *work && !it.is_stalled()) {
+        for attempt in self.attempts.values_mut().filter(|it| it.work == *work) {
             attempt.owes_checkpoint = true;
             attempt
                 .group
@@ -361,7 +351,7 @@ impl Runs {
         }
     }
 
-    /// Tells every attempt at a pass, stalled or not, that nobody wants these lanes.
+    /// Tells the attempt at a pass that nobody wants these lanes.
     pub fn withdraw(&self, work: &Work, lanes: LaneSet, roster: &Roster, cx: &mut Context) {
         for attempt in self.attempts.values().filter(|attempt| attempt.work == *work) {
             let order = Order::Withdraw(attempt.run, lanes);
@@ -381,8 +371,7 @@ impl Runs {
 impl Runs {
     /// Lets the passes for which `is_affected` holds commit nothing until they have been rerouted.
     pub fn invalidate_routes_where(&mut self, is_affected: impl Fn(&Attempt) -> bool, cx: &mut Context) {
-        let routed =
-            self.attempts.values_mut().filter(|attempt| !attempt.is_stalled() && !attempt.awaits_routes);
+        let routed = self.attempts.values_mut().filter(|attempt| !attempt.awaits_routes);
         routed.filter(|attempt| is_affected(attempt)).for_each(Attempt::invalidate_routes);
         cx.wake_scheduler();
     }
@@ -408,61 +397,5 @@ impl Runs {
         attempt.replicas = replicas;
         attempt.awaits_routes = false;
         members.engage(&attempt.nodes());
-    }
-}
-
-/// Hedging.
-impl Runs {
-    /// Stalls the attempts and the layouts that any of these nodes is a member of.
-    pub fn stall(&mut self, silent: &[NodeId], cx: &mut Context) {
-        self.stalled_since = Some(cx.fresh_run());
-        for attempt in self.attempts.values_mut().filter(|attempt| attempt.group.overlaps(silent)) {
-            attempt.deferred = Some(Vec::new());
-        }
-        for layout in self.layouts.values_mut() {
-            layout.is_stalled = layout.group.overlaps(silent);
-        }
-    }
-
-    /// Lets what was stalled go on, and stops what was started in its place. Returns the reports that were kept.
-    pub fn resume_stalled(&mut self, roster: &Roster, cx: &mut Context) -> Vec<(RunId, NodeId, Event)> {
-        let stalled_attempts = self.attempts.values().filter(|attempt| attempt.is_stalled());
-        let stalled_layouts = self.layouts.values().filter(|layout| layout.is_stalled);
-        let stalled: Vec<_> = stalled_attempts
-            .map(|attempt| (attempt.work.clone(), attempt.group.clone()))
-            .chain(stalled_layouts.map(|layout| (Work::Layout(layout.snapshot), layout.group.clone())))
-            .collect();
-        // A pass can be stood in for anywhere, but a layout only on its own nodes. Those elsewhere are other groups'.
-        let stalled_since = self.stalled_since;
-        let stands_in = |run: RunId, work: &Work, group: &Group| {
-            let is_pass = matches!(work, Work::Pass(_));
-            Some(run) > stalled_since
-                && stalled
-                    .iter()
-                    .any(|(other, its_group)| other == work && (is_pass || its_group.overlaps(group.nodes())))
-        };
-        self.stop_where(
-            |attempt| !attempt.is_stalled() && stands_in(attempt.run, &attempt.work, &attempt.group),
-            roster,
-            cx,
-        );
-        let is_stand_in = |layout: &Layout| {
-            !layout.is_stalled && stands_in(layout.id.0, &Work::Layout(layout.snapshot), &layout.group)
-        };
-        self.drop_layouts_where(is_stand_in, roster, cx);
-
-        self.layouts.values_mut().for_each(|layout| layout.is_stalled = false);
-        let mut reports = Vec::new();
-        for (&run, attempt) in &mut self.attempts {
-            let deferred = attempt.deferred.take().unwrap_or_default();
-            reports.extend(deferred.into_iter().map(|(node, event)| (run, node, event)));
-        }
-        reports
-    }
-
-    /// Gives up what was stalled.
-    pub fn drop_stalled(&mut self, roster: &Roster, cx: &mut Context) {
-        self.stop_where(Attempt::is_stalled, roster, cx);
-        self.drop_layouts_where(|layout| layout.is_stalled, roster, cx);
     }
 }

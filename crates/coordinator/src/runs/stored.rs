@@ -113,6 +113,8 @@ fn merge(merged: &mut Result<Answer, String>, answer: Result<Answer, String>) {
             merged.bytes += answer.bytes;
             merged.iterations = answer.iterations;
             merged.converged = answer.converged;
+            merged.pieces.resize(merged.pieces.len().max(answer.pieces.len()), 0);
+            merged.pieces.iter_mut().zip(answer.pieces).for_each(|(all, own)| *all += own);
             merged.skipped.extend(answer.skipped);
             merged.sampled.extend(answer.sampled);
             merged.sampled.sort();

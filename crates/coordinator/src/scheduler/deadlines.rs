@@ -22,6 +22,8 @@ const PATIENCE: u64 = 30_000;
 const PATIENCE_TO_RESUME: u64 = 2 * 60_000;
 /// The patience of any line. Until then, work that keeps to its forecasts runs in the order that ends it soonest.
 const LONGEST_PATIENCE: u64 = 5 * 60_000;
+/// An overdue job or pass lets no more than so many passes of its own batch go first.
+const MOST_LET_AHEAD: usize = 4;
 /// How many of a user's batches have deadlines. There are several because the oldest may be unable to run at all.
 const BATCHES_A_USER: usize = 8;
 /// Loads and exports are in no catalogue. Their clients ask a new leader again within about this time.
@@ -52,6 +54,8 @@ struct Waiter {
     deadline: Option<u64>,
     /// The latest attempt when it was first found to lack room.
     passed_after: Option<RunId>,
+    /// How many passes of its batch's longest chains have started ahead of it while it was overdue.
+    let_ahead: usize,
 }
 
 #[derive(Default)]
@@ -88,6 +92,7 @@ impl Deadlines {
                 since: self.waits_since(view, &candidate, is_first_look),
                 deadline: None,
                 passed_after: None,
+                let_ahead: 0,
             });
             waiter.lines = lines_of(view, &candidate);
             let after = |moment: fn(&Served) -> u64, patience| {
@@ -147,6 +152,14 @@ impl Deadlines {
     /// The attempt after which all have been let past an overdue candidate. The first call makes that the `latest`.
     pub fn passed_after(&mut self, candidate: &Candidate, latest: RunId) -> RunId {
         self.waiters.get_mut(candidate).map_or(latest, |waiter| *waiter.passed_after.get_or_insert(latest))
+    }
+
+    pub fn may_let_ahead(&self, candidate: &Candidate) -> bool {
+        self.waiters.get(candidate).is_some_and(|waiter| waiter.let_ahead < MOST_LET_AHEAD)
+    }
+
+    pub fn note_let_ahead(&mut self, candidate: &Candidate) {
+        self.waiters.get_mut(candidate).into_iter().for_each(|waiter| waiter.let_ahead += 1);
     }
 
     /// Takes in a decision, and the overdue candidate that it was made for, if any.

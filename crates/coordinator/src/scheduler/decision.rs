@@ -172,7 +172,7 @@ pub enum Obstacle {
     Own(Wait),
     /// The same, and these jobs would share its pass. Any pass around one of them would be the same, or a thinner one.
     Shared(Wait, Vec<JobId>),
-    /// There is no slot for a pass of its width. That goes for the same users' other jobs of the same algorithms.
+    /// There is no slot for a pass of its width. That goes for the same users' and batches' other jobs of the same algorithms.
     Width(Vec<JobId>),
     /// It can soon start on better terms, which anything that started now would spoil.
     Imminent,

@@ -4,22 +4,18 @@
 //! of a batch first. A group takes no more than its fair share, and a pass that is longer than a share is divided.
 
 use std::cell::OnceCell;
-use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_algorithms::Copies;
 use phantom_api::JobId;
 use phantom_protocol::RunId;
 
 use super::decision::{Candidate, Decision, Lack, Obstacle, Verdict, Wait};
 use super::forecast::{ENDLESS, Forecasts};
-use super::lanes::Room;
 use super::measurements::Shape;
 use super::outlook::{Offer, Outlook};
 use super::passes::{self, Urgency};
 use super::plan::Plan;
-use super::portions::{LEAST_SECONDS, Share};
+use super::portions::Share;
 use super::queue::{Queue, Queued, came_together};
 use super::{growth, layouts, resuming, slots};
 use crate::runs::{Attempt, Layout};
@@ -28,12 +24,9 @@ use crate::work::Pass;
 
 /// How long a batch waits for the number of groups that it asked for. The jobs before it may never end.
 const PATIENCE_FOR_GROUPS: Duration = Duration::from_secs(52);
-/// A job is held back for a less busy group only if that is expected to be free within so many seconds.
+/// A job is held back for a less busy group that has yet to form, or whose work may have no end, only if that is expected to
+/// be free within so many seconds.
 const PATIENCE_FOR_A_GROUP: f64 = 60.0;
-
-/// A pass is *long* if it takes this much of a group's share. Beside other passes it would then end late unless it
-/// started now.
-const LONG: f64 = 1.0 / 16.0;
 
 /// Places one snapshot's passes, for as long as nothing changes.
 pub struct Dispatcher<'a> {
@@ -105,48 +98,6 @@ impl<'a> Dispatcher<'a> {
         }
     }
 
-    /// The first jobs of the passes that would end the night late if they started after this job, the most pressing first.
-    pub fn must_start_before(&self, job: JobId) -> Vec<JobId> {
-        let Self { view, queue, plan, .. } = *self;
-        let Some(job) = queue.get(&view.tables.jobs[job]).filter(|job| job.options.sharing) else {
-            return Vec::new();
-        };
-        let outlook = self.outlook();
-        let own = plan.measured.effort([job.demand]);
-        let own = plan.measured.time(&job.job.algorithm, own, outlook.offers[0].shape).alone();
-        let long = LEAST_SECONDS.max(LONG * outlook.share).max(2.0 * own);
-        // A user who has had all the slots that are due does not get more through another's turn.
-        let busy = slots::busy_users(view);
-        let has_slot_for_the_busy = slots::has_slot(view, true);
-        let mut algorithms = BTreeSet::new();
-        let early = outlook.waiting.iter().filter(|pass| pass.is_untried || pass.seconds >= long);
-        let early =
-            early.filter_map(|pass| Some((pass, queue.piece(view, pass.first)?))).filter(|(pass, other)| {
-                (other.batch == job.batch
-                    || (pass.seconds < ENDLESS && came_together(view, other.id, job.id)))
-                    && other.options.sharing
-                    && (has_slot_for_the_busy || !busy.contains(&other.job.user))
-                    && algorithms.insert(&other.job.algorithm)
-            });
-        // Passes of one algorithm all wait for the links or all for the cores, so each algorithm gets a pass before any gets
-        // another. Smaller passes can fill the cores and the memory that a large one leaves, but not if it comes last.
-        let mut early = Vec::from_iter(early);
-        if let Some((_, layout)) = self.offers().next().filter(|_| early.len() > 1) {
-            let room = Room::beside(view, layout);
-            early.sort_by_cached_key(|(pass, _)| {
-                let lanes = Vec::from_iter(
-                    plan.packing
-                        .pass_of(pass.first)
-                        .iter()
-                        .filter_map(|&it| Some(&queue.piece(view, it)?.job)),
-                );
-                let bytes = view.algorithms.memory(&lanes, &layout.censuses.most, Copies::Stored);
-                (pass.alike_running, Reverse(Some(bytes).filter(|&bytes| room.is_bulky(bytes))))
-            });
-        }
-        early.into_iter().map(|(_, other)| other.id).collect()
-    }
-
     fn form_in_a_group(&self, job: &Queued) -> Result<Decision, Verdict> {
         let outlook = self.outlook();
         let is_busy = slots::busy_users(self.view).contains(&job.job.user);
@@ -170,19 +121,26 @@ impl<'a> Dispatcher<'a> {
     /// Whether a group should leave this job to another, which has less to do and will soon have room.
     fn has_its_share(&self, offer: Offer, layout: &Layout, job: &Queued) -> bool {
         let view = self.view;
-        let beside =
+        let mut beside =
             view.computing_passes().filter(|(_, attempt)| attempt.group.overlaps(layout.group.nodes()));
         // A night is dealt for its own end, and that must not keep a later batch from its turn.
         let serves_its_night =
-            beside.flat_map(|(pass, _)| pass.jobs()).any(|other| came_together(view, other, job.id));
+            beside.clone().flat_map(|(pass, _)| pass.jobs()).any(|other| came_together(view, other, job.id));
         let Outlook { offers, share, queued_turns, .. } = self.outlook();
         let least = offers[0].backlog;
         // On one host passes have no waits to fill. So the last ones go to whichever group is really free first.
         let takes_one_at_a_time =
             *queued_turns < 2 * offers.len() && view.members.roster().share_a_host(layout.group.nodes());
+        // The first group to be formed would otherwise take all the long passes of one algorithm, which cannot be divided later.
+        let is_one_of_several = !job.demand.is_sum
+            && self.outlook().unlike(&job.job.algorithm) > 0.0
+            && beside.any(|(pass, _)| pass.record.lanes[0].algorithm == job.job.algorithm);
+        let is_for_the_next = is_one_of_several && self.outlook().next_formed_in <= PATIENCE_FOR_A_GROUP;
+        let is_worth_the_wait =
+            least <= PATIENCE_FOR_A_GROUP || (offers[0].layout.is_some() && *share < ENDLESS);
         serves_its_night
-            && least <= PATIENCE_FOR_A_GROUP
-            && (takes_one_at_a_time || offer.backlog > least.max(*share))
+            && is_worth_the_wait
+            && (takes_one_at_a_time || is_for_the_next || offer.backlog > least.max(*share))
     }
 
     fn share_of<'b>(&'b self, layout: &Layout, algorithm: &'b str) -> Share<'b> {
@@ -192,6 +150,7 @@ impl<'a> Dispatcher<'a> {
             algorithm,
             shape,
             seconds: self.outlook().share,
+            fair: self.outlook().share,
             unlike: self.outlook().unlike(algorithm),
             has_peers: false,
             takers: 1,
@@ -275,12 +234,12 @@ impl<'a> Dispatcher<'a> {
         if is_spent { Decision::DropLayout(layout.id).into() } else { verdict }
     }
 
-    fn outlook(&self) -> &'a Outlook {
+    pub(super) fn outlook(&self) -> &'a Outlook {
         self.outlook.get_or_init(|| Outlook::new(self.view, self.queue, self.snapshot, self.plan))
     }
 
     /// The groups that are formed, the least busy first.
-    fn offers(&self) -> impl Iterator<Item = (Offer, &'a Layout)> {
+    pub(super) fn offers(&self) -> impl Iterator<Item = (Offer, &'a Layout)> {
         self.outlook().offers.iter().filter_map(|&offer| Some((offer, self.view.runs.layout(offer.layout?))))
     }
 }

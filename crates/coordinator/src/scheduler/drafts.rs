@@ -2,15 +2,18 @@
 //!
 //! A *draft* binds nothing. It only shows how much work there is once jobs share their edges, and which of it is long.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
+use phantom_algorithms::Registry;
 use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
+use super::decision::Candidate;
 use super::measurements::{Measurements, Shape, Time};
 use super::queue::{Piece, Queue, Queued};
 use super::slots::USUAL_OVERLAP;
 use crate::effort::{Demand, Effort};
+use crate::ids::PassId;
 use crate::runs::{Attempt, PassProgress};
 use crate::view::View;
 use crate::work::Pass;
@@ -18,11 +21,32 @@ use crate::work::Pass;
 /// How many of the newest drafts of its algorithm a job is offered to.
 const OPEN_DRAFTS: usize = 8;
 
+/// Once an attempt has done this share of its pass, its own speed counts and the prediction does not.
+const TELLING: f64 = 0.2;
+/// A dense pass takes about so many supersteps before its first sweep.
+const OPENING_SUPERSTEPS: f64 = 1.0;
+
+/// Where the jobs of a draft wait.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    /// Behind this piece, which has the first lane.
+    Queue(Piece),
+    Interrupted(PassId),
+}
+
+impl Origin {
+    pub fn candidate(self) -> Candidate {
+        match self {
+            Self::Queue((job, _)) => Candidate::Job(job),
+            Self::Interrupted(pass) => Candidate::Pass(pass),
+        }
+    }
+}
+
 pub struct Draft<'a> {
     /// The longest comes first.
     pub lanes: Vec<&'a Job>,
-    /// That of the first lane, unless this is an interrupted pass.
-    pub first: Option<&'a Queued>,
+    pub origin: Origin,
     pub effort: Effort,
     /// The width of its checkpoint, if it is an interrupted pass that has one. It can only resume whole, and at that width.
     pub saved_width: Option<usize>,
@@ -33,7 +57,7 @@ impl<'a> Draft<'a> {
     fn of(jobs: &[&'a Queued], measured: &Measurements) -> Self {
         Self {
             lanes: jobs.iter().map(|queued| &queued.job).collect(),
-            first: Some(jobs[0]),
+            origin: Origin::Queue(jobs[0].piece()),
             effort: measured.effort(jobs.iter().map(|queued| queued.demand)),
             saved_width: None,
         }
@@ -42,7 +66,12 @@ impl<'a> Draft<'a> {
     fn of_interrupted(view: View, pass: &'a Pass, measured: &Measurements) -> Self {
         let lanes: Vec<_> = pass.record.open_lanes().map(|(_, job)| job).collect();
         let effort = measured.effort(lanes.iter().map(|job| Demand::new(job, view.algorithms)));
-        Self { lanes, first: None, effort, saved_width: pass.record.checkpoint.and(pass.record.width) }
+        Self {
+            lanes,
+            origin: Origin::Interrupted(pass.record.id),
+            effort,
+            saved_width: pass.record.checkpoint.and(pass.record.width),
+        }
     }
 
     pub fn algorithm(&self) -> &'a str {
@@ -62,7 +91,7 @@ pub struct Packing {
 
 impl Packing {
     /// Packs the longest jobs first, so that those of a pass are of like length. Of identical jobs only one is kept.
-    pub fn new(view: View, mut jobs: Vec<&Queued>, measured: &Measurements) -> Self {
+    pub fn new(algorithms: Registry, mut jobs: Vec<&Queued>, measured: &Measurements) -> Self {
         jobs.sort_by(|a, b| measured.sweeps(b.demand).total_cmp(&measured.sweeps(a.demand)));
         let mut questions = BTreeSet::new();
         let mut passes: Vec<Vec<&Queued>> = Vec::new();
@@ -72,12 +101,13 @@ impl Packing {
             }
             let is_akin = |pass: &&mut Vec<&Queued>| {
                 queued.options.sharing
+                    && !(queued.demand.is_solitary || pass[0].demand.is_solitary)
                     && pass[0].options == queued.options
                     && pass[0].job.algorithm == queued.job.algorithm
             };
             let has_room = |pass: &&mut Vec<&Queued>| {
                 let lanes: Vec<_> = pass.iter().map(|other| &other.job).collect();
-                view.algorithms.can_share(&lanes, &queued.job)
+                algorithms.can_share(&lanes, &queued.job)
             };
             match passes.iter_mut().rev().filter(is_akin).take(OPEN_DRAFTS).find(has_room) {
                 Some(pass) => pass.push(queued),
@@ -102,24 +132,82 @@ impl Packing {
         snapshot: RunId,
         measured: &Measurements,
     ) -> Vec<Draft<'a>> {
-        let queued: BTreeMap<_, _> = queue.on(snapshot).map(|queued| (queued.piece(), queued)).collect();
         let interrupted = view.waiting_passes().filter(|pass| pass.record.snapshot == snapshot);
         let mut drafts: Vec<_> =
             interrupted.map(|pass| Draft::of_interrupted(view, pass, measured)).collect();
-        for pieces in &self.passes {
-            let jobs: Vec<_> = pieces.iter().filter_map(|piece| queued.get(piece).copied()).collect();
-            if !jobs.is_empty() {
-                drafts.push(Draft::of(&jobs, measured));
-            }
-        }
+        drafts.extend(self.drafts_of(|piece| queue.piece(view, piece), measured));
         drafts
+    }
+
+    /// The passes of those of its pieces that can be found.
+    pub fn drafts_of<'a>(
+        &self,
+        find: impl Fn(Piece) -> Option<&'a Queued>,
+        measured: &Measurements,
+    ) -> Vec<Draft<'a>> {
+        let passes =
+            self.passes.iter().map(|pieces| Vec::from_iter(pieces.iter().copied().filter_map(&find)));
+        passes.filter(|jobs| !jobs.is_empty()).map(|jobs| Draft::of(&jobs, measured)).collect()
     }
 }
 
 /// How much more of its group's time a running pass is expected to take.
 pub fn seconds_left(pass: &Pass, attempt: &Attempt, shape: Shape, measured: &Measurements) -> f64 {
     let Some((_, progress)) = attempt.pass() else { return 0.0 };
-    remaining(time_of(pass, progress, shape, measured).among(USUAL_OVERLAP), progress.served)
+    let predicted = time_of(pass, progress, shape, measured).among(USUAL_OVERLAP);
+    seconds_left_of(predicted, progress, shares_done(pass, progress, shape, measured))
+}
+
+/// The same, for a pass of which so many seconds were predicted and these [shares are done](shares_done).
+pub fn seconds_left_of(predicted: f64, progress: &PassProgress, shares: Option<(f64, f64)>) -> f64 {
+    match shares {
+        Some((at_start, now)) => {
+            let trust = ((now - at_start) / TELLING).min(1.0);
+            (1.0 - now) * (trust * progress.served / (now - at_start) + (1.0 - trust) * predicted)
+        }
+        None => remaining(predicted, progress.served),
+    }
+}
+
+/// The share of its work that a pass had done when this attempt began and that it has now, if that is known.
+pub fn shares_done(
+    pass: &Pass,
+    progress: &PassProgress,
+    shape: Shape,
+    measured: &Measurements,
+) -> Option<(f64, f64)> {
+    let by_supersteps = || shares_of_sweeps(progress, &pass.record.lanes[0].algorithm, shape, measured);
+    progress.advanced.or_else(by_supersteps).filter(|&(at_start, now)| at_start < now && now < 1.0)
+}
+
+/// The same, for a dense pass that does not say. Its largest lanes run first.
+fn shares_of_sweeps(
+    progress: &PassProgress,
+    algorithm: &str,
+    shape: Shape,
+    measured: &Measurements,
+) -> Option<(f64, f64)> {
+    progress.demands.values().all(|demand| demand.is_dense).then_some(())?;
+    let mut demands = Vec::from_iter(progress.demands.values().copied());
+    demands.sort_by(|&a, &b| measured.sweeps(b).total_cmp(&measured.sweeps(a)));
+    let turns = demands.chunks(demands.first()?.width.max(1)).map(|turn| {
+        let supersteps = turn.iter().map(|demand| demand.sweeps).fold(1.0, f64::max);
+        (supersteps, measured.time(algorithm, measured.effort(turn.iter().copied()), shape).alone())
+    });
+    let turns = Vec::from_iter(turns);
+    let share_at = |superstep: u64| {
+        let mut left = superstep as f64 - OPENING_SUPERSTEPS;
+        let mut done = 0.0;
+        for (supersteps, seconds) in &turns {
+            done += seconds * (left / supersteps).clamp(0.0, 1.0);
+            left -= supersteps;
+        }
+        done / turns.iter().map(|(_, seconds)| seconds).sum::<f64>()
+    };
+    Some((
+        share_at(progress.resumed_from.map_or(0, |checkpoint| checkpoint.number)),
+        share_at(progress.reached),
+    ))
 }
 
 /// What the whole of an attempt at a pass would take in a group of this shape.

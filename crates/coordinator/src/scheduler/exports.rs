@@ -162,6 +162,10 @@ fn writer_bytes(plan: &ExportPlan) -> u64 {
     let vertices = plan.snapshot.shards.iter().map(|&ShardSize(vertices, _)| u64::from(vertices)).max();
     let vertex_bytes = if plan.snapshot.text_ids { 256 } else { 80 };
     let properties = if plan.properties.is_empty() { 0 } else { 16 * MIB };
+    // A result that is in pieces is written a whole row group at a time.
+    let has_pieces =
+        plan.tables.iter().flat_map(|table| &table.results).any(|result| !result.pieces.is_empty());
+    let groups = if has_pieces { 64 * MIB } else { 0 };
     let buffers = plan.tables.iter().map(|table| phantom_store::of(&table.folder.path).writer_bytes()).max();
-    vertices.unwrap_or(0) * vertex_bytes + properties + buffers.unwrap_or(0)
+    vertices.unwrap_or(0) * vertex_bytes + properties + groups + buffers.unwrap_or(0)
 }

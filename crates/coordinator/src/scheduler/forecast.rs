@@ -57,7 +57,7 @@ impl Forecasts {
                 return Forecast { left: f64::INFINITY, cost, is_kept_to: false };
             }
             // A pass that shares the cores is served for only a part of the time.
-            let slowdown = (ran.as_secs_f64() / progress.served.max(f64::EPSILON)).max(1.0);
+            let slowdown = progress.overlap(ran.as_secs_f64());
             let is_kept_to = progress.served <= TIMES_THE_FORECAST * seconds || ran < LEAST_OVERRUN;
             let is_begun = progress.served > 0.0 && progress.is_computing;
             let left = if is_begun { (seconds - progress.served).abs() * slowdown } else { unknown.left };

@@ -64,9 +64,12 @@ pub fn decide(view: View, snapshot: RunId, plan: &Plan) -> Option<Decision> {
     })
 }
 
+/// A job of `rows` never takes the checkpoint that a move would wait for.
 pub fn may_move(view: View, pass: &Pass) -> bool {
-    pass.jobs()
-        .all(|job| view.tables.jobs[job].moves < MOST_MOVES && !view.members.crashes().is_isolated(job))
+    pass.record.lanes.iter().all(|job| view.algorithms.is_by_vertex(&job.algorithm))
+        && pass
+            .jobs()
+            .all(|job| view.tables.jobs[job].moves < MOST_MOVES && !view.members.crashes().is_isolated(job))
 }
 
 impl<'a> Straggler<'a> {
@@ -74,7 +77,7 @@ impl<'a> Straggler<'a> {
         let (_, progress) = attempt.pass()?;
         let shape = Shape::of(view, pass.record.snapshot, attempt.group.nodes());
         let predicted = drafts::time_of(pass, progress, shape, measured).among(USUAL_OVERLAP);
-        let left = drafts::remaining(predicted, progress.served) / predicted;
+        let left = drafts::seconds_left(pass, attempt, shape, measured) / predicted;
         may_move(view, pass).then_some(Self { view, measured, pass, attempt, progress, shape, left })
     }
 
@@ -110,7 +113,7 @@ impl<'a> Straggler<'a> {
         let effort = self.measured.effort(open.iter().map(|&(_, &demand)| demand));
         // Sums with fewer sources run first.
         open.sort_by_key(|&(&lane, demand)| Reverse((demand.lanes, lane)));
-        let mut untaken = effort.turns() / 2 * effort.width;
+        let mut untaken = effort.turns() / 2 * effort.turn();
         let mut lanes = Vec::new();
         for (&lane, demand) in open {
             if demand.lanes <= untaken {

@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use phantom_algorithms::{Copies, MOST_JOBS, Narrowing, Registry};
+use phantom_algorithms::{Copies, MOST_JOBS, Narrowing, Registry, has_same_graph};
 use phantom_api::JobId;
 use phantom_format::jobs::{Job, SourceList, parse_job};
 use phantom_layout::{Census, Mirroring};
@@ -180,7 +180,11 @@ impl<'a> Lanes<'a> {
         let mut pass = Self { firsts: vec![first], jobs_by_lane: vec![vec![first.id]], grant: alone };
         let mut taken = first.demand.lanes;
         // Whatever the limit, others may fill the last turn of the first job.
-        let most = if taken > most { taken.next_multiple_of(alone.width) } else { most };
+        let most = if taken > most {
+            taken.next_multiple_of(alone.width * first.demand.sources_a_lane)
+        } else {
+            most
+        };
         let most_order_bytes = (MOST_ORDERS_BYTES / room.members).max(SHORT_ORDER_BYTES);
         let mut order_bytes = bytes_in_an_order(&first.job);
         let mut name_bytes = bytes_of_used_names(&first.job);
@@ -188,16 +192,17 @@ impl<'a> Lanes<'a> {
             let is_same = |other: &&Queued| {
                 other.question == queued.question && have_one_answer(&other.job, &queued.job)
             };
+            let lanes = if rides_with(queued, &pass.firsts) { 0 } else { queued.demand.lanes };
             if let Some(lane) = pass.firsts.iter().position(is_same) {
                 pass.jobs_by_lane[lane].push(queued.id);
-            } else if taken + queued.demand.lanes <= most
+            } else if taken + lanes <= most
                 && pass.firsts.len() < MOST_JOBS
                 && order_bytes + bytes_in_an_order(&queued.job) <= most_order_bytes
                 && name_bytes + bytes_of_used_names(&queued.job) <= SHORT_ORDER_BYTES
             {
                 name_bytes += bytes_of_used_names(&queued.job);
                 order_bytes += bytes_in_an_order(&queued.job);
-                taken += queued.demand.lanes;
+                taken += lanes;
                 pass.firsts.push(queued);
                 pass.jobs_by_lane.push(vec![queued.id]);
             }
@@ -224,20 +229,35 @@ impl<'a> Lanes<'a> {
 
     /// The same pass in about `most` lanes. Jobs are not divided, so it takes more turns if it would leave many lanes empty.
     pub fn cut(self, companions: &[&'a Queued], room: &Room, most: usize) -> Self {
-        let turn = most.min(self.grant.width);
+        let whole = self.grant.width * self.firsts[0].demand.sources_a_lane;
+        let turn = most.min(whole);
         let limits = (most..self.count()).step_by(turn).take(self.firsts.len());
         let mut cuts = limits.map(|most| Self::fill(self.firsts[0], companions, room, most));
-        let is_full = |cut: &Self| cut.count() as f64 >= FULL * cut.count().next_multiple_of(turn) as f64;
-        cuts.find(|cut| turn < self.grant.width || is_full(cut)).unwrap_or(self)
+        // Where a width is only memory, a turn takes as many sources as fit, and there are no lanes to leave empty.
+        let least = if whole > self.grant.width { 0.5 } else { FULL };
+        let is_full = |cut: &Self| cut.count() as f64 >= least * cut.count().next_multiple_of(turn) as f64;
+        cuts.find(|cut| turn < whole || is_full(cut)).unwrap_or(self)
     }
 
+    /// Those of the jobs that take lanes of their own.
     pub fn demands(&self) -> impl Iterator<Item = Demand> {
-        self.firsts.iter().map(|queued| Demand { width: self.grant.width, ..queued.demand })
+        let own = self.firsts.iter().enumerate().filter(|&(lane, it)| !rides_with(it, &self.firsts[..lane]));
+        own.map(|(_, queued)| Demand { width: self.grant.width, ..queued.demand })
     }
 
     /// How many lanes run at once.
     pub fn breadth(&self) -> usize {
         self.count().min(self.grant.width)
+    }
+
+    /// Whether any job may have to wait for another's lane.
+    pub fn may_take_turns(&self) -> bool {
+        self.firsts.iter().map(|queued| queued.demand.lanes).sum::<usize>() > self.grant.width
+    }
+
+    /// How many lanes its first turn has.
+    pub fn turn(&self) -> usize {
+        self.count().min(self.grant.width * self.firsts[0].demand.sources_a_lane)
     }
 
     pub fn count(&self) -> usize {
@@ -272,6 +292,15 @@ impl<'a> Lanes<'a> {
     }
 }
 
+/// Whether a job is of the family of one of these, so that it adds next to nothing to their pass. A dense pass runs the jobs that
+/// have one graph in one lane, unless their iterations are open.
+fn rides_with(queued: &Queued, others: &[&Queued]) -> bool {
+    let is_kin = |other: &&Queued| {
+        other.demand.filter == queued.demand.filter && has_same_graph(&other.job, &queued.job)
+    };
+    queued.demand.is_dense && others.iter().any(is_kin)
+}
+
 /// What the names of the columns that a job uses add to an order, and to its pass's record. No quota counts them.
 fn bytes_of_used_names(job: &Job) -> usize {
     job.used.iter().flat_map(|used| used.columns.iter()).map(String::len).sum()
@@ -290,12 +319,7 @@ fn bytes_in_an_order(job: &Job) -> usize {
 fn have_one_answer(a: &Job, b: &Job) -> bool {
     a.algorithm == b.algorithm
         && a.params == b.params
-        && a.filter == b.filter
-        && a.edge_where == b.edge_where
-        && a.sources == b.sources
-        && a.sources_where == b.sources_where
-        && a.missing_sources == b.missing_sources
+        && has_same_graph(a, b)
         && a.stop_where == b.stop_where
         && a.used == b.used
-        && a.share == b.share
 }

@@ -11,6 +11,7 @@ use phantom_protocol::memory::mebibytes;
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::measurements::{Measurements, Shape};
 use super::refits::ring_for;
+use super::seats;
 use crate::ids::{LayoutId, NodeId};
 use crate::placement::Ring;
 use crate::queries::presence::Presence;
@@ -116,7 +117,7 @@ pub fn superseded_by(view: View, layout: &Layout) -> Option<LayoutId> {
 
 /// Whether nodes have joined since a layout was built, so that a new one would leave more room on each.
 pub fn is_outgrown(view: View, layout: &Layout) -> bool {
-    layout.group.ring_size() < view.members.ring().nodes().len()
+    layout.group.is_outgrown(view.members.ring())
 }
 
 /// How many bytes each of `nodes` would have free if every idle layout but `spared` were dropped.
@@ -166,11 +167,15 @@ fn build_whole(view: View, snapshot: RunId) -> Verdict {
 fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict {
     let roster = view.members.roster();
     let spans_ring = nodes == ring.nodes();
-    if !view.replication.is_reachable(snapshot.body(), roster) {
+    let blocks = view.tables.snapshots[snapshot].shape.segments().map(|segment| segment.objects()[0]);
+    if !blocks.chain([snapshot.body()]).all(|object| view.replication.is_reachable(object, roster)) {
         return wait("a shard is only on nodes that the others cannot reach");
     }
     if !view.members.are_in_ring(nodes) {
         return wait("a member of its group is silent");
+    }
+    if let Some(obstacle) = seats::obstacle_to_building(view, snapshot, nodes) {
+        return obstacle.into();
     }
     let stored = &view.tables.snapshots[snapshot];
     let memory = sizing::layout(&stored.graph, nodes.len()).build_peak;

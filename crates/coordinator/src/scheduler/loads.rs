@@ -95,10 +95,14 @@ pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verd
     let fitting = placement::shard_count(ring);
     let earlier =
         load.division.as_ref().map(|division| division.shards).filter(|&shards| 2 * shards > fitting);
-    let unplaced = vec![Vec::new(); earlier.or_else(|| like::shards(view, load)).unwrap_or(fitting)];
+    let shards = earlier.or_else(|| like::shards(view, load)).unwrap_or(fitting);
+    let anew = || placement::replicas(&vec![Vec::new(); shards], ring, members.copies());
+    // Lost copies of a snapshot that is all stored may go to any node, so all take part in that.
+    let numbered = load.numbered.as_ref().filter(|it| it.replicas.len() == shards && load.stored.is_none());
+    let staying = numbered.and_then(|it| placement::replicas_after(&it.replicas, ring, members.copies()));
     Ok(Decision::StartLoad {
         load: load.key.clone(),
-        replicas: placement::replicas(&unplaced, ring, members.copies()),
+        replicas: staying.or_else(|| like::replicas(view, load, shards, ring)).unwrap_or_else(anew),
         memory: has_limit.then_some(bytes),
     })
 }
@@ -109,7 +113,8 @@ pub fn is_premature(view: View, decision: &Decision) -> bool {
     let Some(load) = view.loads.previewed_as(pass.snapshot) else { return false };
     let has_columns = view.attempt_at_load(load).is_some_and(Attempt::has_stored_columns);
     pass.lanes.iter().any(|lane| {
-        let reads_rows = lane.reads_stored_rows || view.algorithms.edge_query(lane).is_some();
+        let reads_rows =
+            lane.reads_stored_rows || lane.drops_isolated() || view.algorithms.edge_query(lane).is_some();
         view.algorithms.reads_columns(lane) && (reads_rows || !has_columns)
     })
 }

@@ -7,7 +7,7 @@
 //!
 //! - [`loads`]: when a load starts, and with how much memory;
 //! - [`grouping`]: which of the [`divisions`] of the ring a snapshot's work runs on. The answer is kept as a [`plan`];
-//! - [`dispatch`]: which pass runs next and in which group, given the [`outlook`]. It also lets quick jobs, *expresses*,
+//! - [`dispatch`]: which pass runs next and in which group, given the [`outlook`] and the longest [`chains`]. It also lets quick jobs, *expresses*,
 //!   in ahead of all this;
 //! - [`passes`] and [`resuming`]: which jobs form a new pass, and how an interrupted one goes on, using [`lanes`], [`leeway`],
 //!   [`portions`], [`slots`] and [`waits`];
@@ -16,23 +16,28 @@
 //! If the obstacle is running work, [`room`] says what may start meanwhile, and whether there is to be a [`suspension`].
 //! When no candidate is left, idle machines may [`help`] the passes that still run. After much [`growth`] of the ring, all of them move.
 //!
-//! What work will take is known from [`drafts`] of its passes, and from [`measurements`] of those that have ended. Running
-//! work has a [`forecast`].
+//! What work will take is known from [`drafts`] of its passes, and from [`measurements`] of those that have ended and
+//! the [`routines`] of earlier nights. Running work has a [`forecast`], and all of it an expected [`finish`]. Its [`weights`] in groups
+//! of each size choose the division, and also say what a batch would take on an [`imagined`] cluster.
 //!
-//! [`exports`] take no turn until they are overdue, so the cluster consults that policy by itself before each round.
+//! [`exports`] take no turn until they are overdue, so the cluster consults that policy by itself before each round. So it
+//! does [`seats`], which mends layouts.
 //!
 //! Obstacles are kept until the next round, so that clients can be told why their work waits.
 
+mod chains;
 mod deadlines;
 mod decision;
 mod dispatch;
 mod divisions;
 mod drafts;
 pub mod exports;
+mod finish;
 mod forecast;
 mod grouping;
 mod growth;
 mod help;
+mod imagined;
 mod lanes;
 mod layouts;
 pub mod leeway;
@@ -50,9 +55,12 @@ mod refits;
 mod resuming;
 mod room;
 mod round;
+mod routines;
+pub mod seats;
 mod slots;
 mod suspension;
 mod waits;
+mod weights;
 
 use phantom_api::JobId;
 use phantom_format::jobs::Job;
@@ -62,9 +70,9 @@ use self::deadlines::Deadlines;
 use self::decision::Candidate;
 pub use self::decision::{Decision, Grant, NewPass};
 use self::forecast::Forecasts;
-pub use self::measurements::{Measurements, Shape};
+pub use self::imagined::{ImaginedBatch, ImaginedRing, Member};
+pub use self::measurements::{Measurements, OUTPUT_BYTES_A_VERTEX, Shape};
 use self::order::Search;
-use self::outlook::Outlook;
 use self::plan::{Plan, Plans};
 use self::queue::{Queue, Queued};
 use self::reasons::Reasons;
@@ -122,7 +130,7 @@ impl Scheduler {
         let shape = |snapshot| Shape::of(view, snapshot, attempt.group.nodes());
         let seconds = (view.cx.now() - attempt.started_at).as_secs_f64();
         match (&attempt.work, attempt.pass()) {
-            (&Work::Layout(snapshot), _) => {
+            (&Work::Layout(snapshot), _) if !attempt.is_mending() => {
                 let (shape, measured) = (shape(snapshot), self.plans.measurements(snapshot));
                 // One over the whole ring may have been taken from the load, in no time.
                 if !attempt.group.spans_ring() || seconds > measured.seconds_to_form(shape) {
@@ -131,8 +139,9 @@ impl Scheduler {
             }
             (_, Some((id, progress))) if !progress.is_express && progress.resumed_from.is_none() => {
                 let record = &view.passes[id].record;
-                let measured = self.plans.measurements(record.snapshot);
-                measured.note_pass(&record.lanes[0].algorithm, shape(record.snapshot), progress, seconds);
+                let (algorithm, shape) = (&record.lanes[0].algorithm, shape(record.snapshot));
+                self.plans.measurements(record.snapshot).note_pass(algorithm, shape, progress, seconds);
+                self.plans.routines.note_pass(algorithm, shape, progress, progress.overlap(seconds));
             }
             _ => {}
         }
@@ -151,8 +160,9 @@ impl Scheduler {
             .plans
             .in_force()
             .filter(|(snapshot, plan)| has_nodes(plan) && view.tables.snapshots.get(*snapshot).is_some());
-        let outlooks = plans.map(|(snapshot, plan)| Outlook::new(view, &self.queue, snapshot, plan));
-        outlooks.map(|outlook| outlook.seconds_left).reduce(|sum, seconds| sum + seconds)
+        plans
+            .map(|(snapshot, plan)| finish::seconds_left(view, &self.queue, snapshot, plan))
+            .reduce(|sum, seconds| sum + seconds)
     }
 
     /// The next thing to do, or `None` when the round is over.

@@ -3,20 +3,22 @@
 //! First comes what is overdue, the earliest deadline first. Then come the candidate that is first in line for memory,
 //! loads and interrupted passes. Last come the users' oldest jobs, with users taking turns, and ahead of each job any pass that
 //! must start early for the work to end soonest.
+//!
+//! In a long night every user is overdue, and their deadlines say nothing of what will end it soonest. So in each of those
+//! places the stalled [chains](super::chains) of a candidate's own batch go before it.
 
 use std::cell::OnceCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::ControlFlow::{self, Break, Continue};
 
 use phantom_api::{BatchId, JobId};
-use phantom_format::jobs::Job;
 use phantom_protocol::RunId;
 
 use super::decision::{Candidate, Decision, Lack, Obstacle, Verdict};
 use super::dispatch::Dispatcher;
 use super::forecast::Forecasts;
 use super::outlook::Outlook;
-use super::queue::{Queued, User};
+use super::queue::Queued;
 use super::room::{self, Lacking, Ruling};
 use super::{Round, Scheduler, exports, loads, slots};
 use crate::runs::Work;
@@ -24,6 +26,9 @@ use crate::view::View;
 
 /// Once a round has passed over so many candidates, each further job stands for all its user's jobs of its algorithm.
 const PASSED_OVER: usize = 32;
+/// Once it has tried so many, each stands for everybody's later jobs too, which have their deadlines. An older one is still
+/// tried, since the later ones may be waiting for it.
+const MOST_VAIN_TRIES: usize = 48;
 
 /// The search for one decision. It ends with that, or with none if nothing may start.
 pub struct Search<'a> {
@@ -59,6 +64,15 @@ impl<'a> Search<'a> {
             {
                 continue;
             }
+            if self.scheduler.deadlines.may_let_ahead(&candidate)
+                && !self.forecasts.is_any_long_for(view, view.members.ring().nodes(), &candidate)
+                && let Break(decision) = self.chains_ahead_of(&candidate)
+            {
+                if decision.as_ref().is_some_and(|it| !it.started().is_empty()) {
+                    self.scheduler.deadlines.note_let_ahead(&candidate);
+                }
+                return Break(decision);
+            }
             if let Some(need) = self.consider(&candidate, true)?.need() {
                 let is_loading = view.runs.attempts().any(|attempt| matches!(attempt.work, Work::Load(_)));
                 self.round.awaits_a_load |= is_loading && matches!(need.lack, Lack::Memory(_));
@@ -72,12 +86,44 @@ impl<'a> Search<'a> {
 
     pub fn first_in_line(&mut self) -> End {
         let first = self.scheduler.first_in_line.as_ref().map(|(candidate, _)| candidate.clone());
-        first.filter(|it| !self.round.passed_over.contains(it)).map_or(Continue(()), |it| self.in_turn(it))
+        first.map_or(Continue(()), |it| self.after_its_chains(it))
     }
 
     pub fn among_the_rest(&mut self) -> End {
         while let Some(candidate) = self.next_candidate() {
-            self.in_turn(candidate)?;
+            match candidate {
+                Candidate::Pass(_) => self.after_its_chains(candidate)?,
+                _ => self.in_turn(candidate)?,
+            }
+        }
+        Continue(())
+    }
+
+    fn after_its_chains(&mut self, candidate: Candidate) -> End {
+        if !self.round.passed_over.contains(&candidate) {
+            self.chains_ahead_of(&candidate)?;
+        }
+        if self.round.passed_over.contains(&candidate) { Continue(()) } else { self.in_turn(candidate) }
+    }
+
+    /// Considers the next pass of each chain that is more pressing than a candidate. The first of those to lack room takes the
+    /// place in line of any less pressing pass of its batch.
+    fn chains_ahead_of(&mut self, candidate: &Candidate) -> End {
+        let Some(snapshot) = candidate.snapshot(self.view) else { return Continue(()) };
+        for head in self.dispatcher(snapshot, false).stalled_chains_ahead_of(candidate) {
+            if self.round.passed_over.contains(&head) {
+                continue;
+            }
+            let first = self.scheduler.first_in_line.clone().filter(|(first, _)| {
+                first.snapshot(self.view) == Some(snapshot)
+                    && self.dispatcher(snapshot, false).stalled_chains_ahead_of(first).contains(&head)
+            });
+            if first.is_some() {
+                self.scheduler.first_in_line = None;
+            }
+            let end = self.in_turn(head);
+            self.scheduler.first_in_line = self.scheduler.first_in_line.take().or(first);
+            end?;
         }
         Continue(())
     }
@@ -162,23 +208,34 @@ impl<'a> Search<'a> {
     /// Leaves a candidate out of the rest of the round, with all that its obstacle also applies to.
     fn pass_over(&mut self, candidate: &Candidate, obstacle: &Obstacle) -> End {
         let Self { view, scheduler, round, .. } = self;
-        let kind_of = |id: &JobId| Some(kind(&scheduler.queued(*view, *id)?.job));
+        round.vain_tries += 1;
+        let mut pass_over_kinds = |jobs: &[JobId]| {
+            for queued in jobs.iter().filter_map(|&id| scheduler.queued(*view, id)) {
+                let kinds = round.kinds.entry(queued.job.algorithm.clone()).or_default();
+                kinds.users.insert(queued.job.user.clone());
+                kinds.batches.extend(matches!(obstacle, Obstacle::Width(_)).then_some(queued.batch));
+                if round.vain_tries > MOST_VAIN_TRIES {
+                    let first = kinds.snapshots.entry(queued.snapshot).or_insert(queued.id);
+                    *first = queued.id.min(*first);
+                }
+            }
+        };
         match (obstacle, candidate) {
             (Obstacle::Imminent, _) => return Break(None),
             (Obstacle::Building | Obstacle::Snapshot(_), _) => {
                 round.snapshots.extend(candidate.snapshot(*view))
             }
-            (Obstacle::Width(jobs), _) => round.kinds.extend(jobs.iter().filter_map(kind_of)),
+            (Obstacle::Width(jobs), _) => pass_over_kinds(jobs),
             (Obstacle::Shared(_, jobs), _) if jobs.len() > 1 => {
                 round.passed_over.extend(jobs.iter().copied().map(Candidate::Job));
                 if round.passed_over.len() >= PASSED_OVER {
-                    round.kinds.extend(jobs.iter().filter_map(kind_of));
+                    pass_over_kinds(jobs);
                 }
             }
             (Obstacle::Own(_) | Obstacle::Shared(..), Candidate::Job(id))
                 if round.passed_over.len() >= PASSED_OVER =>
             {
-                round.kinds.extend(kind_of(id));
+                pass_over_kinds(&[*id]);
             }
             (Obstacle::Own(_) | Obstacle::Shared(..), _) => {}
         }
@@ -217,9 +274,9 @@ impl<'a> Search<'a> {
         let taken = self.batches_in_progress();
         let is_eligible = |queued: &&Queued| {
             !round.snapshots.contains(&queued.snapshot)
+                && !round.passes_over_kind_of(queued)
                 && !taken.contains(&queued.batch)
                 && !round.passed_over.contains(&Candidate::Job(queued.id))
-                && !round.kinds.contains(&kind(&queued.job))
         };
         let busy = slots::busy_users(view);
         let has_slot_for_the_busy = slots::has_slot(view, true);
@@ -238,8 +295,4 @@ impl<'a> Search<'a> {
         }
         batches
     }
-}
-
-fn kind(job: &Job) -> (User, String) {
-    (job.user.clone(), job.algorithm.clone())
 }

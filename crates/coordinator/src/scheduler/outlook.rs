@@ -5,13 +5,14 @@ use std::collections::BTreeMap;
 
 use phantom_protocol::RunId;
 
-use super::drafts::{self, Draft};
+use super::drafts::{self, Draft, Origin};
 use super::measurements::Shape;
 use super::plan::Plan;
 use super::portions::LEAST_SECONDS;
-use super::queue::{Piece, Queue};
+use super::queue::Queue;
 use super::slots::USUAL_OVERLAP;
 use crate::ids::{LayoutId, NodeId};
+use crate::runs::{Group, Layout};
 use crate::view::View;
 
 /// A group of the plan.
@@ -26,7 +27,7 @@ pub struct Offer {
     pub is_idle: bool,
 }
 
-/// A pass that the queued jobs would make.
+/// A pass that was interrupted, or that the queued jobs would make.
 #[derive(Clone, Copy)]
 pub struct Waiting {
     /// Whether no pass of its algorithm has run, so that it may be far longer than it seems.
@@ -34,7 +35,9 @@ pub struct Waiting {
     /// How many passes of its algorithm are running in each group, rounded down.
     pub alike_running: usize,
     pub seconds: f64,
-    pub first: Piece,
+    /// Those of all the waiting passes of its algorithm.
+    pub chain: f64,
+    pub origin: Origin,
 }
 
 pub struct Outlook {
@@ -51,8 +54,26 @@ pub struct Outlook {
     pub waiting: Vec<Waiting>,
     /// In how many seconds the first of the groups that are being formed is expected to be ready.
     pub next_formed_in: f64,
-    /// In how many seconds the last of the work is expected to end.
-    pub seconds_left: f64,
+}
+
+/// How far a group of the plan is from being formed.
+pub struct Forming<'a> {
+    layout: Option<&'a Layout>,
+    has_begun: bool,
+    pub seconds: f64,
+}
+
+impl<'a> Forming<'a> {
+    pub fn of(view: View<'a>, snapshot: RunId, plan: &Plan, nodes: &[NodeId], shape: Shape) -> Self {
+        let is_it =
+            |group: &Group| if plan.has_groups() { group.nodes() == nodes } else { group.spans_ring() };
+        let layout = view.runs.layouts_of(snapshot).filter(|layout| is_it(&layout.group)).last();
+        let build = view.runs.builds_of(snapshot).find(|attempt| is_it(&attempt.group));
+        let elapsed = build.map_or(0.0, |attempt| (view.cx.now() - attempt.started_at).as_secs_f64());
+        let seconds =
+            layout.map_or_else(|| drafts::remaining(plan.measured.seconds_to_form(shape), elapsed), |_| 0.0);
+        Self { layout, has_begun: build.is_some(), seconds }
+    }
 }
 
 impl Outlook {
@@ -62,16 +83,9 @@ impl Outlook {
         let mut next_formed_in = f64::INFINITY;
         for nodes in plan.groups() {
             let shape = Shape::of(view, snapshot, nodes);
-            let is_it = |group: &crate::runs::Group| match plan.has_groups() {
-                true => group.nodes() == nodes,
-                false => group.spans_ring(),
-            };
-            let layout = view.runs.layouts_of(snapshot).filter(|layout| is_it(&layout.group)).last();
-            let build = view.runs.builds_of(snapshot).find(|attempt| is_it(&attempt.group));
-            let elapsed = build.map_or(0.0, |attempt| (view.cx.now() - attempt.started_at).as_secs_f64());
-            let forming =
-                layout.map_or_else(|| drafts::remaining(measured.seconds_to_form(shape), elapsed), |_| 0.0);
-            if build.is_some() {
+            let Forming { layout, has_begun, seconds: forming } =
+                Forming::of(view, snapshot, plan, nodes, shape);
+            if has_begun {
                 next_formed_in = next_formed_in.min(forming);
             }
             let backlog = forming + running_seconds(view, snapshot, plan, nodes);
@@ -91,40 +105,30 @@ impl Outlook {
         let running: f64 = offers.iter().map(|offer| offer.backlog * size(offer)).sum();
         let share = (queued + running) / offers.iter().map(size).sum::<f64>();
 
-        let with_seconds = |draft: &Draft| {
-            let seconds = draft.time(measured, shape).alone();
-            // On a lone node a dense pass is the one that can best run last, with nothing beside it.
-            let may_end_the_night =
-                view.members.ring().nodes().len() == 1 && view.algorithms.is_dense(draft.lanes[0]);
-            let running = view.running_passes();
-            let alike =
-                running.filter(|(pass, _)| pass.record.lanes[0].algorithm == draft.algorithm()).count();
-            let is_tried = alike > 0 || measured.knows(draft.algorithm());
-            let is_untried = seconds >= LEAST_SECONDS && !is_tried && !may_end_the_night;
-            Some(Waiting {
-                is_untried,
-                alike_running: alike / offers.len(),
-                seconds,
-                first: draft.first?.piece(),
-            })
-        };
-        let mut waiting: Vec<_> = drafts.iter().filter_map(with_seconds).collect();
-        waiting.sort_by(|a, b| b.is_untried.cmp(&a.is_untried).then(b.seconds.total_cmp(&a.seconds)));
-
-        let one_turn =
-            |draft: &Draft| measured.time(draft.algorithm(), draft.effort.of_one_turn(), shape).alone();
-        let last_started = drafts.iter().map(|draft| offers[0].backlog.min(share) + one_turn(draft));
-        let last_running = offers.iter().filter(|offer| offer.layout.is_some()).map(|offer| offer.backlog);
-        let seconds_left = last_started.chain(last_running).fold(share, f64::max);
-        let queued_turns = drafts.iter().map(|draft| draft.effort.turns()).sum();
-        let mut by_algorithm = BTreeMap::new();
+        let mut by_algorithm = BTreeMap::<String, f64>::new();
         for draft in &drafts {
             let seconds = draft.time(measured, shape).alone();
             if seconds >= LEAST_SECONDS {
                 *by_algorithm.entry(draft.algorithm().to_owned()).or_default() += seconds;
             }
         }
-        Self { offers, share, queued, queued_turns, by_algorithm, waiting, next_formed_in, seconds_left }
+        let with_seconds = |draft: &Draft| {
+            let seconds = draft.time(measured, shape).alone();
+            // On a lone node a dense pass is the one that can best run last, with nothing beside it.
+            let may_end_the_night = view.members.ring().nodes().len() == 1 && draft.effort.is_dense;
+            let running = view.running_passes();
+            let alike =
+                running.filter(|(pass, _)| pass.record.lanes[0].algorithm == draft.algorithm()).count();
+            let is_tried = alike > 0 || measured.knows(draft.algorithm());
+            let is_untried = seconds >= LEAST_SECONDS && !is_tried && !may_end_the_night;
+            let chain = by_algorithm.get(draft.algorithm()).copied().unwrap_or(0.0);
+            Waiting { is_untried, alike_running: alike / offers.len(), seconds, chain, origin: draft.origin }
+        };
+        let mut waiting: Vec<_> = drafts.iter().map(with_seconds).collect();
+        waiting.sort_by(|a, b| b.is_untried.cmp(&a.is_untried).then(b.seconds.total_cmp(&a.seconds)));
+
+        let queued_turns = drafts.iter().map(|draft| draft.effort.turns()).sum();
+        Self { offers, share, queued, queued_turns, by_algorithm, waiting, next_formed_in }
     }
 
     /// The seconds of waiting work, for each group, that is of other algorithms than this.

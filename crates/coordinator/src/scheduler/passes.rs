@@ -3,6 +3,8 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use phantom_algorithms::MOST_JOBS;
+
 use super::decision::{Decision, Grant, Obstacle, Verdict};
 use super::lanes::{Lanes, Room};
 use super::measurements::Measurements;
@@ -16,6 +18,9 @@ use super::{layouts, leeway, slots};
 use crate::effort::MANY_SWEEPS;
 use crate::runs::Layout;
 use crate::view::View;
+
+/// A new pass chooses among so many jobs that could join it, and looks past so many kinds that could not.
+const MOST_ASKED: usize = 2 * MOST_JOBS;
 
 /// How pressing a new pass is.
 #[derive(Clone, Copy)]
@@ -70,11 +75,13 @@ pub fn form(
             && other.question != first.question
             && other.demand.sweeps.max(first.demand.sweeps) > MANY_SWEEPS
     };
-    if (lanes.count() > lanes.breadth() || !slots::has_slot_on(view, layout.group.nodes(), true))
+    if (lanes.may_take_turns() || !slots::has_slot_on(view, layout.group.nodes(), true))
         && companions.extract_if(.., may_shut_out).count() > 0
     {
         lanes = Lanes::fill(first, &companions, &room, usize::MAX);
     }
+    // Each halving costs more than the last, so there is only one.
+    let least_turn = lanes.turn().div_ceil(NARROWING);
     let room = share.room(room, lanes.grant(), lanes.demands());
     let portion = |room: &Room, is_beside_others: bool| {
         let full = Lanes::fill(first, &companions, room, usize::MAX);
@@ -87,17 +94,21 @@ pub fn form(
         if let Some(superseded) = layouts::superseded_by(view, layout) {
             return Ok(Decision::DropLayout(superseded));
         }
-        let (narrow, _) = portion(&room.reduced_to(free), true);
+        let (mut narrow, _) = portion(&room.reduced_to(free), true);
         let Grant { bytes, copies, .. } = narrow.grant();
         if !(may_narrow
             && bytes <= free
             && copies == alone.copies
-            && NARROWING * narrow.breadth() >= lanes.breadth())
+            && narrow.turn() >= least_turn.min(lanes.turn()))
         {
             // Each pass reads all the edges, so a full one a little later beats a thin one now.
             match urgency.is_beside_long_work {
                 true => wait_for(alone)?,
                 false => wait_for(lanes.grant()).map_err(|verdict| shared(view, verdict, &lanes))?,
+            }
+            // A thin pass for a user's turn takes no jobs that would only wait for its few lanes.
+            if urgency.is_overdue {
+                narrow = Lanes::fill(first, &companions, &room.reduced_to(free), narrow.turn());
             }
         }
         lanes = narrow;
@@ -180,7 +191,9 @@ pub fn form_express(view: View, queue: &Queue, job: &Queued, layout: &Layout) ->
 /// very same edges. Then the longest go first, so that the lanes of a pass end together and the short ones are left to
 /// fill other passes. Among equals everyone's first job comes before anyone's second.
 fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: &Queued) -> Vec<&'a Queued> {
-    let may_join = |other: &&Queued| may_join(view, first, other);
+    let may_join = |other: &&Queued| {
+        (!first.demand.is_solitary || other.question == first.question) && may_join(view, first, other)
+    };
     let users = queue.in_turn(&slots::busy_users(view)).into_iter();
     let mut ranked: Vec<_> = users.flat_map(|(_, jobs)| jobs.front().filter(may_join).enumerate()).collect();
     ranked.sort_by_cached_key(|&(position, other)| {
@@ -188,7 +201,23 @@ fn companions<'a>(view: View, queue: &'a Queue, measured: &Measurements, first: 
         // The bits of numbers that are not negative sort as the numbers do.
         (has_other_filter, Reverse(measured.sweeps(other.demand).to_bits()), position)
     });
-    ranked.into_iter().map(|(_, queued)| queued).filter(|other| can_share(view, first, other)).collect()
+    let mut accepted = BTreeSet::from([first.question]);
+    let mut refused = BTreeSet::new();
+    let mut is_accepted = |other: &Queued| {
+        // The algorithm reads both jobs' parameters for each answer, so it is asked no more often for a longer queue.
+        let kin = other.demand.kin;
+        let is_worth_asking = accepted.len() < MOST_ASKED
+            && !refused.contains(&kin)
+            && (refused.len() < MOST_ASKED || kin == first.demand.kin);
+        if is_worth_asking && !accepted.contains(&other.question) {
+            match can_share(view, first, other) {
+                true => accepted.insert(other.question),
+                false => refused.insert(kin),
+            };
+        }
+        accepted.contains(&other.question)
+    };
+    ranked.into_iter().map(|(_, queued)| queued).filter(|other| is_accepted(other)).collect()
 }
 
 /// Whether nothing but their algorithm can keep two queued jobs from sharing a pass.
@@ -204,5 +233,6 @@ fn may_join(view: View, first: &Queued, other: &Queued) -> bool {
 }
 
 fn can_share(view: View, first: &Queued, other: &Queued) -> bool {
-    other.question == first.question || view.algorithms.can_share(&[&first.job], &other.job)
+    other.question == first.question
+        || (!other.demand.is_solitary && view.algorithms.can_share(&[&first.job], &other.job))
 }

@@ -13,8 +13,9 @@ use tracing::info;
 use super::divisions::{Constraints, Divider, Division};
 use super::drafts::Packing;
 use super::grouping;
-use super::measurements::Measurements;
+use super::measurements::{Measurements, Shape};
 use super::queue::Queue;
+use super::routines::Routines;
 use crate::ids::NodeId;
 use crate::tables::records::Options;
 use crate::view::View;
@@ -25,10 +26,13 @@ const HORIZON: usize = 512;
 const GROWTH: f64 = 0.25;
 /// It is also made again after this long, with what has been measured since.
 const LIFETIME: Duration = Duration::from_secs(2);
+/// A layout over the whole ring is built only to count its message slots if that takes less than so many seconds.
+const SECONDS_TO_COUNT: f64 = 4.0;
 
 #[derive(Default)]
 pub struct Plans {
     by_snapshot: BTreeMap<RunId, Plan>,
+    pub routines: Routines,
 }
 
 #[derive(Default)]
@@ -54,8 +58,10 @@ pub struct Plan {
 #[derive(Default, PartialEq)]
 struct Basis {
     ring: Vec<NodeId>,
-    is_hedging: bool,
-    /// Whether no layout has shown yet how much the snapshot's passes will send. Counts alone may say twice as much.
+    awaits_nodes: bool,
+    /// A group that is mended may have taken a spare.
+    latest_mending: Option<RunId>,
+    /// Whether a layout is about to show how much the snapshot's passes will send. Counts alone may say twice as much.
     awaits_layout: bool,
     constraints: Constraints,
 }
@@ -77,18 +83,23 @@ impl Plans {
     }
 
     pub fn measurements(&mut self, snapshot: RunId) -> &mut Measurements {
-        &mut self.by_snapshot.entry(snapshot).or_default().measured
+        &mut self.entry(snapshot).measured
+    }
+
+    fn entry(&mut self, snapshot: RunId) -> &mut Plan {
+        let new = || Plan { measured: Measurements::after(self.routines.clone()), ..Plan::default() };
+        self.by_snapshot.entry(snapshot).or_insert_with(new)
     }
 
     /// A job that is not new has been split, or taken back from a pass.
     pub fn note_arrival(&mut self, snapshot: RunId, is_new: bool) {
-        let plan = self.by_snapshot.entry(snapshot).or_default();
+        let plan = self.entry(snapshot);
         plan.arrived_jobs += usize::from(is_new);
         plan.must_repack |= !is_new;
     }
 
     pub fn require_larger_groups(&mut self, snapshot: RunId, nodes: usize) {
-        let plan = self.by_snapshot.entry(snapshot).or_default();
+        let plan = self.entry(snapshot);
         plan.too_small = plan.too_small.max(nodes);
     }
 
@@ -111,7 +122,7 @@ impl Plans {
 
     /// Makes a snapshot's plan, unless the one that it has is still good.
     pub fn refresh(&mut self, view: View, queue: &Queue, snapshot: RunId) {
-        let plan = self.by_snapshot.entry(snapshot).or_default();
+        let plan = self.entry(snapshot);
         let now = view.cx.now();
         // Passes that have all started keep to the groups that they asked for.
         let required = oldest_options(view, queue, snapshot)
@@ -121,9 +132,15 @@ impl Plans {
         let awaits_layout = required.is_none()
             && (view.loads.previewed_as(snapshot).is_some() || view.runs.latest_cut(snapshot).is_none())
             && view.runs.layouts_of(snapshot).next().is_none()
-            && !plan.has_groups();
-        let basis =
-            Basis { ring, is_hedging: view.members.awaits_silent_nodes(), awaits_layout, constraints };
+            && !plan.has_groups()
+            && plan.measured.seconds_to_form(Shape::of(view, snapshot, &ring)) < SECONDS_TO_COUNT;
+        let basis = Basis {
+            ring,
+            awaits_nodes: view.members.awaits_silent_nodes(),
+            latest_mending: view.runs.latest_mending(),
+            awaits_layout,
+            constraints,
+        };
         let has_changed = basis != plan.basis || plan.arrived_jobs as f64 > GROWTH * plan.planned_jobs as f64;
         let is_due = has_changed || now >= plan.made_at + LIFETIME;
         if basis.ring.is_empty() || !(is_due || plan.must_repack) {
@@ -138,7 +155,7 @@ impl Plans {
         plan.unseen_share =
             queue.len_on(snapshot).saturating_sub(jobs.len()) as f64 / jobs.len().max(1) as f64;
         plan.must_repack = false;
-        plan.packing = Packing::new(view, jobs, &plan.measured);
+        plan.packing = Packing::new(view.algorithms, jobs, &plan.measured);
         if !is_due {
             return;
         }
@@ -150,7 +167,7 @@ impl Plans {
 
         let divider = Divider { view, snapshot, constraints };
         let is_repair = plan.has_groups() && constraints.required == plan.basis.constraints.required;
-        let may_keep = is_repair || constraints.required.is_none();
+        let may_keep = is_repair || constraints.required.is_none_or(|count| divider.stands_in(count));
         let division = if awaits_layout {
             Division::new()
         } else {

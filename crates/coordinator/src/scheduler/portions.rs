@@ -17,6 +17,9 @@ pub const LEAST_SECONDS: f64 = 0.5;
 pub const NARROWING: usize = 2;
 /// Where cutting has a cost, what is only this many times a share is left whole.
 const TOLERANCE: f64 = 1.25;
+/// A turn that takes over this part of a group's share is halved, provided that half of it takes less than this part of the whole.
+const HEAVY: f64 = 0.5;
+const WORTH_HALVING: f64 = 0.85;
 
 /// A group's part in the work that is left, as a pass of one algorithm finds it.
 #[derive(Clone, Copy)]
@@ -24,6 +27,9 @@ pub struct Share<'a> {
     pub measured: &'a Measurements,
     pub algorithm: &'a str,
     pub shape: Shape,
+    /// In how many seconds all the work would end, if every group took its fair share.
+    pub fair: f64,
+    /// The same, or less if the queue is too short for all the groups that are idle.
     pub seconds: f64,
     /// What the waiting passes of other algorithms would take, one after another.
     pub unlike: f64,
@@ -63,12 +69,37 @@ impl Share<'_> {
         let turn = self.alone(effort) / effort.turns() as f64;
         let parts = (turn / (TOLERANCE * self.seconds)).ceil() as usize;
         if parts > 1 && self.takers > 1 {
-            return full.breadth().div_ceil(parts.min(self.takers));
+            return effort.of_one_turn().lanes.div_ceil(parts.min(self.takers));
+        }
+        if let Some(lanes) = self.lanes_of_a_heavy_turn(full) {
+            return lanes;
         }
         let least = if self.takers > 1 { 0.0 } else { LEAST_SECONDS };
         // With more, it would outlast the passes that it shares the group with.
         let turns = ((self.seconds / USUAL_OVERLAP).max(least) / turn) as usize;
-        effort.width.saturating_mul(turns.max(1))
+        let lanes = effort.turn().saturating_mul(turns.max(1));
+        // A few lanes that are left over would take nearly a whole turn's time and memory.
+        if 2 * effort.lanes.saturating_sub(lanes) <= effort.turn() { usize::MAX } else { lanes }
+    }
+
+    /// How many of a pass's first lanes a group takes, if a whole turn of them would be most of its share. Others can then
+    /// take the rest, and other algorithms' work evens out what a wrong prediction leaves.
+    fn lanes_of_a_heavy_turn(self, full: &Lanes) -> Option<usize> {
+        let seconds = |lanes: usize| {
+            let effort = self.measured.effort(full.demands().take(lanes)).in_turns_of(lanes).of_one_turn();
+            self.measured.time(self.algorithm, effort, self.shape).among(USUAL_OVERLAP)
+        };
+        let whole = Effort::of(full.demands()).of_one_turn().lanes;
+        let mut lanes = whole;
+        while self.has_peers
+            && self.unlike > 0.0
+            && lanes > 1
+            && seconds(lanes) > (HEAVY * self.fair).max(LEAST_SECONDS)
+            && seconds(lanes.div_ceil(2)) < WORTH_HALVING * seconds(lanes)
+        {
+            lanes = lanes.div_ceil(2);
+        }
+        (lanes < whole).then_some(lanes)
     }
 
     /// Into how many pieces a job should be split, if a pass may have so many `lanes`.

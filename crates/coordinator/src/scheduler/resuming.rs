@@ -10,7 +10,7 @@ use super::waits::{
 };
 use super::{layouts, leeway};
 use crate::effort::Demand;
-use crate::runs::{Layout, Work};
+use crate::runs::Layout;
 use crate::view::View;
 use crate::work::Pass;
 
@@ -73,7 +73,7 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
     let is_reachable = |checkpoint| view.replication.is_reachable(checkpoint, view.members.roster());
     let is_stranded = record.checkpoint.is_some_and(|checkpoint| !is_reachable(checkpoint));
     let hides_a_suspect = hides_a_suspect(view, pass);
-    if (is_stranded || !fits || hides_a_suspect) && view.runs.is_stalled(&Work::Pass(record.id)) {
+    if (is_stranded || !fits || hides_a_suspect) && !view.members.bypassed().is_empty() {
         // The silent machine will soon have spoken or failed, and only then is the pass worth taking apart.
         return Err(Obstacle::Imminent.into());
     }

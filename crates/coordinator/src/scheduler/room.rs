@@ -79,7 +79,7 @@ pub fn rule(view: View, lacking: Lacking, forecasts: &Forecasts, suspensions: &m
     if !suspensions.affords(view, &victims) {
         return Ruling::Backfill;
     }
-    // Nothing is stopped long before its room can be used. A hedge lasts seconds, and then frees its memory.
+    // Nothing is stopped long before its room can be used. A node that is waited for may be back within seconds.
     let may_begin = are_ready && !view.members.awaits_silent_nodes();
     victims.retain(|victim| may_begin || suspensions.asked_for(view, victim).is_some());
     victims.into_iter().find_map(|victim| suspensions.next_step(view, victim)).map_or(otherwise, Ruling::Do)

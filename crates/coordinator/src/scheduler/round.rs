@@ -3,14 +3,15 @@
 //! Candidates keep their order until one starts. So if none takes the layout that an earlier one waits on, or the memory
 //! that it will need when its layout is built, the first starts in the end, and they do not drop each other's layouts for ever.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use phantom_api::{BatchId, JobId};
 use phantom_protocol::RunId;
 
 use super::decision::{Candidate, Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::loads;
-use super::queue::User;
+use super::queue::{Queued, User};
 use crate::runs::Work;
 use crate::view::View;
 
@@ -26,8 +27,10 @@ pub struct Round {
     pub(super) overdue: BTreeSet<Candidate>,
     pub(super) passed_over: BTreeSet<Candidate>,
     pub(super) snapshots: BTreeSet<RunId>,
-    /// A user's jobs of one algorithm.
-    pub(super) kinds: BTreeSet<(User, String)>,
+    /// By algorithm, whose jobs are all passed over.
+    pub(super) kinds: BTreeMap<String, Kinds>,
+    /// How many candidates have been considered in their turn, and could not start.
+    pub(super) vain_tries: usize,
     /// Whether overdue work waits for memory that a load may hold. A further load could keep it waiting for ever.
     pub(super) awaits_a_load: bool,
     /// The snapshots on whose layouts any of those wait for running work.
@@ -36,7 +39,24 @@ pub struct Round {
     awaits_a_build: bool,
 }
 
+#[derive(Default)]
+pub(super) struct Kinds {
+    pub users: BTreeSet<User>,
+    pub batches: BTreeSet<BatchId>,
+    /// For each snapshot, the job from which on all are passed over.
+    pub snapshots: BTreeMap<RunId, JobId>,
+}
+
 impl Round {
+    /// Whether a job is left out of the rest of the round, because another like it could not start.
+    pub(super) fn passes_over_kind_of(&self, queued: &Queued) -> bool {
+        self.kinds.get(&queued.job.algorithm).is_some_and(|kinds| {
+            kinds.snapshots.get(&queued.snapshot).is_some_and(|&first| queued.id >= first)
+                || kinds.batches.contains(&queued.batch)
+                || kinds.users.contains(&queued.job.user)
+        })
+    }
+
     /// Takes in what the policies have concluded about a candidate, and refuses what would harm an earlier one.
     pub(super) fn settle(
         &mut self,

@@ -2,8 +2,8 @@
 //!
 //! Each table records a write in the [`Context`] whenever it changes, so memory and the catalogue cannot drift
 //! apart. [`records`] has the stored form of every row, and [`set_aside`] deals with rows that cannot be read.
+//! [`upgrade`] converts those of earlier releases.
 
-mod before_grants;
 mod grants;
 mod jobs;
 mod loads;
@@ -19,6 +19,7 @@ mod snapshots;
 mod split;
 mod timelines;
 mod tokens;
+mod upgrade;
 
 use std::collections::BTreeMap;
 
@@ -88,7 +89,8 @@ impl Tables {
         let mut reader = Reader::new(contents, term, abandoned);
         // The root has been read or replaced. This reports one that was unreadable, and keeps a copy.
         reader.table::<RootRecord>();
-        let snapshots = reader.table::<SnapshotRecord>();
+        let mut snapshots = reader.table::<SnapshotRecord>();
+        snapshots.values_mut().for_each(upgrade::snapshot);
         let mut batches = reader.table::<BatchRecord>();
         let missing_snapshot = |id: RunId| (!snapshots.contains_key(&id)).then(|| format!("snapshot {id}"));
         let mut jobs = reader.table_where(|job: &JobRecord| {
@@ -119,15 +121,16 @@ impl Tables {
         };
         let tokens = reader.table();
         let receipts = reader.table();
-        before_grants::bind_jobs(&mut batches, &mut jobs, &tokens, &receipts, cx);
         let mut grants = Grants::new(reader.table());
+        upgrade::jobs(&mut batches, &mut jobs, &tokens, &receipts, cx);
+        upgrade::users(&tokens, &mut grants, cx);
         let tables = Self {
             root,
             snapshots: Snapshots::new(snapshots),
             loads: AcceptedLoads(reader.table()),
             jobs: Jobs::new(batches, jobs, reader.table(), Quotas::new(reader.table())),
             removals: Removals::new(reader.table()),
-            tokens: Tokens::new(tokens, &mut grants, cx),
+            tokens: Tokens::new(tokens),
             grants,
             receipts: Receipts::new(receipts, cx),
             set_aside: reader.finish(cx),

@@ -46,6 +46,8 @@ pub struct Ticket {
     key: String,
     caller: String,
     pub subject: Subject,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    snapshot: Option<String>,
     #[serde(skip)]
     timing: Option<Timing>,
 }
@@ -58,8 +60,14 @@ impl Ticket {
             key: key.as_str()[..32].to_owned(),
             caller: command.caller.clone(),
             subject,
+            snapshot: None,
             timing: command.timing,
         }
+    }
+
+    /// The same, of a load that is to give its snapshot this name.
+    pub fn for_snapshot(self, name: &str) -> Self {
+        Self { snapshot: Some(name.to_owned()), ..self }
     }
 }
 
@@ -139,6 +147,7 @@ impl Receipts {
         let failure = |&number: &u64| {
             let record = &self.by_key[&self.keys_by_number[&number]];
             Some(FailedLoad {
+                name: record.snapshot.clone(),
                 error: record.outcome.as_ref().err()?.message.clone(),
                 user: Some(record.caller.clone()).filter(|caller| !caller.is_empty()),
                 age_seconds: Some(self.age(number, cx)).filter(|&age| age <= KEPT_FOR)?.as_secs(),
@@ -209,12 +218,13 @@ impl Receipts {
             error.message.truncate(error.message.floor_char_boundary(MESSAGE_BYTES));
         }
         let is_short = room.bytes < SHORT_ROOM_BYTES;
-        let Ticket { key, caller, subject, .. } = ticket.clone();
+        let Ticket { key, caller, subject, snapshot, .. } = ticket.clone();
         let is_only_in_memory = !may_write || (is_short && outcome.is_err());
         let mut record = ReceiptRecord {
             key,
             caller,
             subject,
+            snapshot,
             number: 0,
             uptime: cx.uptime(),
             outcome,
@@ -244,8 +254,8 @@ impl Receipts {
     }
 
     fn refile(&mut self, number: u64, subject: Subject, room: Room, cx: &mut Context) {
-        let ReceiptRecord { key, caller, outcome, .. } = self.remove(number, cx);
-        self.note(&Ticket { key, caller, subject, timing: None }, outcome, room, true, cx);
+        let ReceiptRecord { key, caller, snapshot, outcome, .. } = self.remove(number, cx);
+        self.note(&Ticket { key, caller, subject, snapshot, timing: None }, outcome, room, true, cx);
     }
 
     /// Drops the receipts of a job that has been removed.

@@ -28,6 +28,7 @@ use phantom_storage::{Kind, Object};
 use tracing::warn;
 
 use super::records::{BatchRecord, History, JobRecord, PastStamps, Record, RootRecord};
+use super::upgrade;
 use crate::context::Context;
 
 /// The term of a restore counts seconds, and ids of jobs and batches go on from this many for each second. No
@@ -81,10 +82,6 @@ impl Root {
             record.skip_ids_to(id_of_clock(cx.timestamp()));
             cx.write(Change::Delete(ABANDONED.into()));
         }
-        if restored_in.is_none() && predates_revocations(contents) {
-            // It may have revoked a token that one of its backups still has.
-            record.history.revocation = Some(cx.fresh_run());
-        }
         if let Some(restored) = restored_in {
             if restored > record.history.closed {
                 let latest = record.history.latest();
@@ -93,6 +90,8 @@ impl Root {
             }
             record.note_missing_gap(restored);
             record.skip_ids_to(restored.0 * IDS_PER_TERM);
+        } else {
+            upgrade::root(&mut record, contents, cx);
         }
         if restored_in.take_if(|restored| *restored == abandoned).is_some() {
             record.history.skipped.clear();
@@ -305,13 +304,6 @@ impl RootRecord {
         self.jobs = self.jobs.max(id);
         self.batches = self.batches.max(id);
     }
-}
-
-/// Whether the root was written by a release that kept no record of revocations.
-fn predates_revocations(contents: &Contents) -> bool {
-    let root = RootRecord::rows(contents).find(|(_, root)| root.is_ok());
-    let root = root.and_then(|(name, _)| serde_json::from_slice::<serde_json::Value>(&contents[name]).ok());
-    root.is_some_and(|root| root.pointer("/history/revocation").is_none())
 }
 
 /// Adds the stamps that come `after` one, up to the end of a term.

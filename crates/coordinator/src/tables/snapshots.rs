@@ -5,11 +5,11 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use phantom_api::{ErrorKind, Result};
-use phantom_format::columns::Kind;
 use phantom_protocol::RunId;
 
 use super::records::{BatchRecord, JobRecord, Record, SnapshotRecord};
 use crate::context::Context;
+use crate::ids::Name;
 
 pub struct Snapshots {
     records: BTreeMap<RunId, SnapshotRecord>,
@@ -18,13 +18,7 @@ pub struct Snapshots {
 }
 
 impl Snapshots {
-    pub(super) fn new(mut records: BTreeMap<RunId, SnapshotRecord>) -> Self {
-        // The releases that counted no links are those that loaded decimals as plain floats.
-        for record in records.values_mut().filter(|record| record.links.is_empty()) {
-            for field in &mut Arc::make_mut(&mut record.shape).fields {
-                field.may_be_decimal = field.kind == Kind::Float;
-            }
-        }
+    pub(super) fn new(records: BTreeMap<RunId, SnapshotRecord>) -> Self {
         Self { records, previews: BTreeMap::new() }
     }
 
@@ -54,28 +48,54 @@ impl Snapshots {
         self.iter().filter(|snapshot| !snapshot.removed && !snapshot.is_superseded)
     }
 
+    /// Those of any loader that are called so.
+    pub fn namesakes(&self, text: &str) -> impl DoubleEndedIterator<Item = &SnapshotRecord> {
+        let namesakes = self.listed().filter(|snapshot| snapshot.graph.name == text);
+        Vec::from_iter(namesakes).into_iter()
+    }
+
     /// The snapshot that has this name now. Two can have it if one was set aside for a while; the newer counts.
-    pub fn named(&self, name: &str) -> Result<&SnapshotRecord> {
-        self.listed().rfind(|snapshot| snapshot.graph.name == name).ok_or_else(|| {
-            ErrorKind::NotFound.because(format!("there is no snapshot {name}; `phantom graphs` lists them"))
+    pub fn named<'n>(&self, name: impl Into<Name<'n>>) -> Result<&SnapshotRecord> {
+        let name = name.into();
+        self.listed().rfind(|snapshot| snapshot.full_name() == name).ok_or_else(|| {
+            ErrorKind::NotFound
+                .because(format!("there is no snapshot {}; `phantom graphs` lists them", name.text))
         })
     }
 
-    /// Those that have had to give up this name, and have not been removed.
-    pub fn once_named(&self, name: &str) -> impl Iterator<Item = &SnapshotRecord> {
-        self.listed().filter(move |snapshot| snapshot.former_names.iter().any(|former| former == name))
+    /// One that has had to give up this name, and has not been removed.
+    pub fn once_named(&self, name: Name) -> Option<&SnapshotRecord> {
+        let mut of_loader = self.listed().filter(|snapshot| snapshot.full_name().loader == name.loader);
+        of_loader.find(|snapshot| snapshot.former_names.iter().any(|former| former == name.text))
     }
 
-    /// The snapshot that a job on the snapshot `id` means by `name`.
-    pub fn meant_by(&self, id: RunId, name: &str) -> Result<&SnapshotRecord> {
-        self.named(self.records.get(&id).map_or(name, |own| &own.graph.name))
+    /// The snapshot that now has the name of the one that a `job` of this `batch` was submitted to.
+    pub fn meant_by(&self, job: &JobRecord, batch: &BatchRecord) -> Option<&SnapshotRecord> {
+        match self.records.get(&job.snapshot) {
+            Some(own) => self.named(own.full_name()).ok(),
+            // The earliest batches do not say whose their snapshot was, but their input does.
+            None => {
+                let equal = self.namesakes(&batch.graph).rfind(|it| it.is_fit_for(job, batch));
+                self.named(batch.snapshot_name()).ok().or(equal)
+            }
+        }
+    }
+
+    /// Notes, of each user's snapshot of this name, that the operator has one too.
+    pub fn note_namesake_of_operator(&mut self, text: &str, cx: &mut Context) {
+        for record in
+            self.records.values_mut().filter(|it| it.graph.name == text && it.may_be_taken_for_operators())
+        {
+            record.has_had_namesake = true;
+            cx.write(record.put());
+        }
     }
 
     /// The snapshot that a `job` of this `batch` ran on, or the equal that has taken its place without anyone removing it.
     pub fn standing_for(&self, job: &JobRecord, batch: &BatchRecord) -> Option<&SnapshotRecord> {
         let was_removed =
             self.records.get(&job.snapshot).is_some_and(|own| own.removed && !own.is_superseded);
-        self.meant_by(job.snapshot, &batch.graph).ok().filter(|it| !was_removed && it.is_fit_for(job, batch))
+        self.meant_by(job, batch).filter(|it| !was_removed && it.is_fit_for(job, batch))
     }
 
     /// Whether a listed snapshot was loaded from the same input as an `old` one, and under the same name.
@@ -114,11 +134,13 @@ impl Snapshots {
         cx.write(record.put());
     }
 
-    /// Notes that a snapshot no longer says which file each of its rows came from.
-    pub fn forget_origins(&mut self, id: RunId, cx: &mut Context) {
+    /// Notes that the segment of this `run` no longer says which file each of its rows came from.
+    pub fn forget_origins(&mut self, id: RunId, run: RunId, cx: &mut Context) {
         let record = self.records.get_mut(&id).expect("the snapshot exists");
-        record.origins.clear();
-        record.origin_pieces.clear();
+        match record.inherited.iter_mut().find(|segment| segment.id.run == run) {
+            Some(segment) => segment.origin_pieces.clear(),
+            None => record.origin_pieces.clear(),
+        }
         cx.write(record.put());
     }
 
@@ -127,6 +149,8 @@ impl Snapshots {
         let record = self.records.get_mut(&id).expect("the snapshot exists");
         record.removed = true;
         record.splits.clear();
+        record.inherited.clear();
+        Arc::make_mut(&mut record.shape).inherited.clear();
         record.origins.clear();
         record.origin_pieces.clear();
         record.split_identities.clear();

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use phantom_api::{ErrorKind, Grant, Result, Token};
+use phantom_api::{ErrorKind, Result, Token};
 
-use super::Grants;
 use super::records::{Record, TokenRecord};
 use crate::context::Context;
 
@@ -14,13 +13,7 @@ pub struct Tokens {
 }
 
 impl Tokens {
-    /// Users from before there were `grants` are given one of every snapshot, which is what they had.
-    pub(super) fn new(records: BTreeMap<String, TokenRecord>, grants: &mut Grants, cx: &mut Context) -> Self {
-        for TokenRecord { token, .. } in records.values().filter(|record| !record.is_bound_by_grants) {
-            cx.write(record_of(token).put());
-            let user = token.user.clone();
-            grants.put(Grant { pattern: "*".into(), user, except: Vec::new(), granted_by: None }, cx);
-        }
+    pub(super) fn new(records: BTreeMap<String, TokenRecord>) -> Self {
         let by_user = BTreeMap::from_iter(records.into_iter().map(|(user, record)| (user, record.token)));
         let users_by_hash = by_user.values().map(|token| (token.hash.clone(), token.user.clone())).collect();
         Self { by_user, users_by_hash }

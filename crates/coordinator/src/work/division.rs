@@ -1,6 +1,6 @@
 //! Which nodes read which of a load's splits.
 //!
-//! Machines of one kind can differ threefold. So in a large load, three quarters of the splits of edges have a second reader, and the
+//! Machines of one kind can differ fivefold. So in a large load, seven eighths of the splits of edges have a second reader, and the
 //! nodes settle among themselves which of the two reads each.
 
 use std::collections::BTreeMap;
@@ -38,18 +38,18 @@ impl Division {
         Self { shards, readers: vec![None; source.split_count()], second_readers: None }
     }
 
-    /// Deals the splits that none of `nodes` has to those in turn, and returns each node's. Nobody gets the `carried` ones.
+    /// Deals the splits that none of `nodes` has to those in turn, and returns each node's. Nobody gets the `skipped` ones.
     pub fn deal(
         &mut self,
         source: &Source,
         nodes: &[NodeId],
-        carried: &[Range<usize>],
+        skipped: &[Range<usize>],
     ) -> BTreeMap<NodeId, Hand> {
         let mut hands = BTreeMap::from_iter(nodes.iter().map(|&node| (node, Hand::default())));
         let mut turns = nodes.iter().copied().cycle();
         let mut dealt = Vec::new();
         for (split, reader) in self.readers.iter_mut().enumerate() {
-            let next = carried.get(carried.partition_point(|splits| splits.end <= split));
+            let next = skipped.get(skipped.partition_point(|splits| splits.end <= split));
             if !next.is_some_and(|splits| splits.contains(&split)) {
                 *reader = reader.filter(|node| hands.contains_key(node)).or_else(|| turns.next());
                 dealt.push((split, reader.expect("a load has a node")));
@@ -75,7 +75,7 @@ fn second_readers(source: &Source, nodes: &[NodeId], dealt: &[(usize, NodeId)]) 
         return BTreeMap::new();
     }
     let count = dealt.iter().filter(|(split, _)| source.edge_splits().contains(split)).count();
-    let turns = (count / 4 * 3).min(MOST_SHARED) / nodes.len();
+    let turns = (count / 8 * 7).min(MOST_SHARED) / nodes.len();
     let others = nodes.len() - 1;
     let second = |(number, (place, &(split, _))): (usize, (usize, &(usize, NodeId)))| {
         let distance = 1 + number / nodes.len() * others / turns;

@@ -10,18 +10,20 @@ use std::time::Duration;
 
 use phantom_api::{Error, Graph, Property, Reused};
 use phantom_format::columns::Field;
-use phantom_ingest::{Identity, Source, Summary};
+use phantom_ingest::{Identity, ShardSummary, Source, Summary};
 use phantom_layout::Mirroring;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Awaited, Event, Fault, Haste, RunId, ShardSize, Snapshot, Term};
+use phantom_storage::Object;
 
 use super::cut_off::{CutOff, QUICK_SEARCH};
 use super::division::{Division, Hand};
 use super::followers::Follower;
+use super::numbered::NumberedAttempt;
 use super::offered::Offered;
 use super::splits::Splits;
 use crate::fingerprint::Fingerprint;
-use crate::ids::{LoadKey, NodeId};
+use crate::ids::{LoadKey, Name, NodeId};
 use crate::membership::Membership;
 use crate::origin::{Asked, Origin};
 use crate::placement::{ByShard, Ring};
@@ -72,6 +74,7 @@ pub struct Load {
     /// Known from its first attempt on.
     pub division: Option<Division>,
     pub splits: Splits,
+    pub numbered: Option<NumberedAttempt>,
     pub stored: Option<StoredSnapshot>,
     /// The [room](crate::queries::users::room) on the disks when its first attempt began.
     pub room_at_start: Option<u64>,
@@ -135,7 +138,10 @@ pub struct FailedLoad {
 impl Load {
     pub fn new(request: &Request, planned: Planned, mirroring: Mirroring, id: RunId, now: Duration) -> Self {
         let input = planned.fingerprint.loaded_by(request.load.user.as_deref());
-        let plan = Identity::of(&(&planned.former_fingerprint, planned.asked.proof, &request.load.user));
+        // Saved edges have the numbers of their origins.
+        let bounds = Vec::from_iter(planned.origins.iter().map(|origin| origin.splits.start));
+        let plan =
+            Identity::of(&(&planned.former_fingerprint, planned.asked.proof, &request.load.user, bounds));
         Self {
             key: request.load.key.as_str().into(),
             name: request.load.name.clone(),
@@ -158,6 +164,7 @@ impl Load {
             nodes: Vec::new(),
             losses: 0,
             division: None,
+            numbered: None,
             stored: None,
             room_at_start: None,
             splits: Splits::new(planned.identities),
@@ -181,11 +188,15 @@ impl Load {
         }
     }
 
+    pub fn full_name(&self) -> Name<'_> {
+        Name { loader: self.user.as_deref(), text: &self.name }
+    }
+
     /// Divides it for an attempt with so many `shards` in which these `nodes` read. Returns the splits of each.
     pub fn divide(&mut self, shards: usize, nodes: &[NodeId]) -> BTreeMap<NodeId, Hand> {
         let division = self.division.get_or_insert_with(|| Division::new(shards, &self.source));
         division.shards = shards;
-        let hands = division.deal(&self.source, nodes, &self.offered.carried);
+        let hands = division.deal(&self.source, nodes, &self.offered.skipped);
         let size = |hand: &Hand| hand.splits.len() - hand.shared.len();
         let has_grown = |node, hand| size(hand) > self.hands.get(node).map_or(0, |&(splits, _)| splits);
         self.hands =
@@ -228,6 +239,12 @@ impl Load {
         true
     }
 
+    /// Whether a later attempt may use an object of one that has been stopped.
+    pub fn goes_on_from(&self, object: Object) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.id.0 == object.run)
+            || self.numbered.as_ref().is_some_and(|numbered| numbered.run.ids() == object)
+    }
+
     /// Notes that an attempt by these `nodes` begins.
     pub fn note_attempt(&mut self, nodes: &[NodeId]) {
         self.losses += u32::from(self.nodes.iter().any(|node| !nodes.contains(node)));
@@ -246,10 +263,12 @@ impl Load {
     /// Makes each of its text files one split from now on. Returns false if that changes nothing.
     pub fn uncut(&mut self) -> bool {
         let Some(source) = self.source.uncut() else { return false };
-        self.origins = source.origins().into();
+        let runs = Vec::from_iter(self.origins.iter().filter_map(|it| Some((it.run, it.identity?))));
+        self.origins = source.origins_like(&runs).into();
         self.splits.identities = source.vertex_identities().into();
         self.source = Arc::new(source);
         self.division = None;
+        self.numbered = None;
         true
     }
 
@@ -303,7 +322,12 @@ impl Load {
 
     /// The snapshot that the attempt `run` has made.
     pub fn snapshot(&self, run: RunId, summary: &Summary, now: Duration) -> SnapshotRecord {
-        let shape = Snapshot::loaded(run, &self.source, self.mirroring, summary);
+        let inherited = self.offered.segments.clone();
+        let shape = Snapshot {
+            inherited: inherited.iter().map(|segment| segment.id).collect(),
+            ..Snapshot::loaded(run, &self.source, self.mirroring, summary)
+        };
+        let sum = |bytes: fn(&ShardSummary) -> u64| summary.shards.iter().map(bytes).sum::<u64>();
         let property = |field: &Field| Property { name: field.name.clone(), kind: field.kind.to_string() };
         let not_reused = self.like.as_ref().and_then(|name| self.offered.warning(name, summary));
         let has_kept_placement = summary.placement.as_ref().is_some_and(|record| record.age > 0);
@@ -317,23 +341,29 @@ impl Load {
             self_loops: summary.self_loops,
             columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),
             edge_columns: shape.edge_fields.iter().filter(|field| field.is_visible()).map(property).collect(),
-            warnings: self.source.warnings().iter().cloned().chain(not_reused).collect(),
-            reused: Reused { placement: has_kept_placement, input_bytes: self.offered.carried_bytes },
+            warnings: self
+                .source
+                .warnings()
+                .iter()
+                .cloned()
+                .chain(not_reused)
+                .chain(summary.not_placed.and_then(|it| it.warning()))
+                .collect(),
+            reused: Reused { placement: has_kept_placement, input_bytes: self.offered.skipped_bytes },
             mirroring: self.mirroring.to_string(),
             shards: summary.shards.len() as u32,
             by_community: summary.by_community,
-            bytes: summary
-                .shards
-                .iter()
-                .map(|shard| shard.bytes + shard.row_bytes + shard.origin_bytes)
-                .sum::<u64>()
+            bytes: sum(|shard| shard.bytes + shard.row_bytes + shard.origin_bytes + shard.block_bytes)
+                + inherited.iter().map(|segment| segment.bytes).sum::<u64>()
                 + self.splits.bytes(),
-            edge_column_bytes: summary.shards.iter().map(|shard| shard.row_bytes).sum(),
+            edge_column_bytes: sum(|shard| shard.row_bytes)
+                + inherited.iter().map(|it| it.row_bytes).sum::<u64>(),
             load_seconds: (now - self.asked_at).as_secs_f64(),
             loaded_at: None,
             source: Some(self.asked.source.clone()),
             lost: false,
             may_return: false,
+            shadowed: false,
         };
         let origin_pieces = summary.shards.iter().map(|shard| shard.origin_pieces as u32);
         SnapshotRecord {
@@ -344,6 +374,7 @@ impl Load {
             origin: Origin::new(&self.asked, &self.source, summary.contents.as_deref().copied()),
             graph,
             former_names: Vec::new(),
+            has_had_namesake: false,
             removed: false,
             is_superseded: false,
             links: summary.shards.iter().map(|shard| shard.links).collect(),
@@ -351,8 +382,20 @@ impl Load {
             first_layout: None,
             placement: summary.placement.clone(),
             splits: self.splits.iter().collect(),
-            origins: self.source.record_origins(&self.origins, &summary.tallies),
+            origins: self.source.record_origins(
+                &self.origins,
+                &summary.tallies,
+                self.offered.origins.inheritance.as_ref(),
+            ),
             origin_pieces: origin_pieces.filter(|_| !summary.tallies.is_empty()).collect(),
+            // The segment of a first load has its whole body.
+            unshared_bytes: Some(if inherited.is_empty() {
+                sum(|it| it.key_bytes + it.id_bytes)
+            } else {
+                sum(|it| it.bytes)
+            }),
+            inherited,
+            was_hurried: summary.was_hurried,
             split_identities: self.splits.stored.values().map(|&(identity, _)| identity).collect(),
         }
     }
@@ -395,8 +438,9 @@ impl Loads {
     }
 
     /// The load that is making a snapshot of this name.
-    pub fn named(&self, name: &str) -> Option<&Load> {
-        self.iter().find(|load| load.name == name)
+    pub fn named<'n>(&self, name: impl Into<Name<'n>>) -> Option<&Load> {
+        let name = name.into();
+        self.iter().find(|load| load.full_name() == name)
     }
 
     pub fn insert(&mut self, load: Load) {

@@ -1,47 +1,61 @@
 //! What an attempt at a load was offered of the snapshot that `--like` names, and what its user is told of that.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use phantom_ingest::Summary;
+use phantom_ingest::{NotKept, Origins, Summary};
 use phantom_protocol::Fault;
+use phantom_storage::Object;
 
-/// Why a snapshot has no placement to keep. That is no news if its rows are of use.
+use crate::tables::records::SegmentRecord;
+
+/// Why a snapshot has no placement to keep.
 pub const NOT_PLACED: &str = "its vertices were not placed by community";
 
 #[derive(Default)]
 pub struct Offered {
     /// Why it was not offered the placement.
     pub why_no_placement: Option<&'static str>,
-    /// The splits whose rows it carries over, ascending, and the size of their files.
-    pub carried: Vec<Range<usize>>,
-    pub carried_bytes: u64,
-    /// Why no attempt at this load is offered rows any more.
-    pub why_no_rows: Option<&'static str>,
+    pub origins: Arc<Origins>,
+    /// Those that it inherits.
+    pub segments: Vec<SegmentRecord>,
+    /// The splits whose rows those have, ascending, and the size of their files.
+    pub skipped: Vec<Range<usize>>,
+    pub skipped_bytes: u64,
+    /// Why no attempt at this load is offered segments any more.
+    pub gave_up: Option<NotKept>,
 }
 
 impl Offered {
-    /// Has later attempts read all files, if carrying rows may be what this `fault` is due to. Returns whether so.
-    pub fn give_up_rows(&mut self, fault: &Fault) -> bool {
+    /// All that its segments are stored as.
+    pub fn objects(&self) -> impl Iterator<Item = Object> {
+        self.segments.iter().flat_map(SegmentRecord::objects)
+    }
+
+    /// Has later attempts read all files, if inheriting segments may be what this `fault` is due to. Returns whether so.
+    pub fn give_up_segments(&mut self, fault: &Fault) -> bool {
         let reason = match fault {
-            _ if self.carried.is_empty() => return false,
-            Fault::Input(reason) if reason == phantom_ingest::EARLIER_IS_UNREADABLE => {
-                "they could not be read"
-            }
-            Fault::NoRoom(_) | Fault::OutOfMemory(_) => "memory was too short",
-            _ => return false,
+            _ if self.segments.is_empty() || self.gave_up.is_some() => None,
+            Fault::Input(reason) => NotKept::of_error(reason),
+            Fault::Unreadable(_) => Some(NotKept::Unreadable),
+            Fault::NoRoom(_) | Fault::OutOfMemory(_) => Some(NotKept::NoRoom),
+            _ => None,
         };
-        self.why_no_rows = Some(reason);
-        true
+        self.gave_up = self.gave_up.or(reason);
+        reason.is_some()
     }
 
     /// What to say of the snapshot with this `name`, once the attempt has ended.
     pub fn warning(&self, name: &str, summary: &Summary) -> Option<String> {
+        if !self.segments.is_empty() {
+            return None;
+        }
         let unplaced = self.why_no_placement.map(str::to_owned).or(summary.not_kept.map(|it| it.to_string()));
-        let (what, reason) = match (unplaced, self.why_no_rows) {
-            (_, Some(reason)) => ("no rows were", reason.to_owned()),
-            (Some(reason), None) if self.carried.is_empty() => ("nothing was", reason),
-            (Some(reason), None) if reason != NOT_PLACED => ("no placement was", reason),
-            _ => return None,
+        let has_kept_placement = summary.placement.as_ref().is_some_and(|record| record.age > 0);
+        let (what, reason) = match (self.gave_up, unplaced) {
+            (Some(reason), _) if has_kept_placement => ("no rows were", reason.to_string()),
+            (Some(reason), _) => ("nothing was", reason.to_string()),
+            (None, reason) => ("nothing was", reason?),
         };
         Some(format!("{what} taken from snapshot {name}, because {reason}; that only cost time"))
     }

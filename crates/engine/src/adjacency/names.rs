@@ -105,3 +105,23 @@ impl Names {
         (rank, name.0 - self.starts[rank])
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn names_beyond_31_bits_lead_back_to_their_nodes_and_those_beyond_32_are_refused() {
+        const EACH: usize = 10_000_000;
+        let names = |rank| Names::new([EACH as u64; 300], rank).unwrap();
+        assert_eq!(names(0).total(), 3_000_000_000);
+        // The names of the first of these have 2^31 among them.
+        for (rank, index) in [(214, 0), (214, EACH - 1), (299, EACH - 1)] {
+            let name = names(rank).name(index);
+            assert_eq!(names(0).name_on(rank, index), name);
+            assert_eq!(names(0).locate(name), (rank, index as u32));
+            assert_eq!(Vec::from_iter((0..300).filter(|&other| names(other).is_here(name))), [rank]);
+        }
+        assert!(Names::new([EACH as u64; 430], 0).is_none());
+    }
+}

@@ -19,12 +19,12 @@ use crate::pass::Keeper;
 use crate::shard::{Shard, take};
 use crate::vertex::Context;
 
-/// A node's shards are saved and restored in this many waves. While one is encoded, the last is on its way.
+/// A node's shards are saved and restored in at least this many waves, if it has so many. While one is encoded, the last is on its way.
 pub(crate) const WAVES: usize = 8;
 
-/// How many shards a wave has.
+/// How many shards a wave has. Footprints reserve no more than its share.
 pub(super) fn wave_size(context: &Context) -> usize {
-    context.layout.numbering.sizes().len().div_ceil(WAVES).max(1)
+    (context.layout.numbering.sizes().len() / WAVES).max(1)
 }
 
 /// The positions of the shards of each wave.

@@ -2,11 +2,18 @@
 
 use phantom_format::groups::GROUP;
 use phantom_layout::{Entry, Sweep};
+use phantom_runtime::prefetch;
 
 use crate::bits::Bits;
 
 /// The most entries in one sifting.
 pub(crate) const CHUNK: usize = Sweep::CHUNK;
+
+/// A set of so many words stays in a core's own cache, beside the rows that pass through it.
+const CACHED_WORDS: usize = 1 << 15;
+
+/// In a larger one, the words of so many groups are on their way before the first is tested.
+const GROUPS_AHEAD: usize = 32;
 
 /// Remembers which entries the last sifting kept.
 pub(crate) struct Sieve {
@@ -27,7 +34,14 @@ impl Sieve {
         let (groups, []) = entries.as_chunks::<GROUP>() else { panic!("entries are sifted in whole groups") };
         // All the tests come first: a read cannot start until the places of earlier writes are known.
         let test = group::test(set, skip_mutual);
-        groups.iter().zip(&mut self.kept).for_each(|(group, kept)| *kept = test(group));
+        let words = set.as_words();
+        let load = |group: &[Entry; GROUP]| group.iter().for_each(|it| prefetch(words, it.number() / 64));
+        let mut unloaded = if words.len() > CACHED_WORDS { groups.iter() } else { [].iter() };
+        unloaded.by_ref().take(GROUPS_AHEAD).for_each(load);
+        for (group, kept) in groups.iter().zip(&mut self.kept) {
+            unloaded.next().into_iter().for_each(load);
+            *kept = test(group);
+        }
         let mut len = 0;
         for i in 0..groups.len() {
             let kept = group::keep(entries.as_chunks().0[i], self.kept[i]);

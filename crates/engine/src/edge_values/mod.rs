@@ -11,11 +11,12 @@ mod within;
 
 use std::sync::Arc;
 
+use bytemuck::{Pod, Zeroable};
 use phantom_format::columns::Kind;
-use phantom_layout::{Beside, EdgeValues};
+use phantom_layout::{Address, Beside, EdgeValues};
 
 pub use self::slices::{SLICED_ONE_IN, Slice};
-pub use self::timeline::{TimedRow, Timeline};
+pub use self::timeline::Timeline;
 use crate::edge::EdgeInput;
 use crate::footprint::Cost;
 use crate::graph::Graph;
@@ -56,4 +57,14 @@ impl Graph {
     pub(crate) fn edge_input(&self) -> Option<EdgeInput> {
         self.jobs[self.job].edges.clone()
     }
+}
+
+/// One row, as one of its ends sees it.
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
+pub struct TimedRow {
+    /// Its time if it leaves that end. If it arrives there, the complement, so that a search backwards also sees times rise.
+    pub time: i64,
+    /// Its other end, which may be outside the job's graph.
+    pub to: Address,
 }

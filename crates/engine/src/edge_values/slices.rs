@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 use bytemuck::{Pod, Zeroable};
 use phantom_format::pass::Copies;
 
-use super::timeline::TimedRow;
+use super::TimedRow;
 use crate::error::Result;
 use crate::graph::Graph;
 use crate::merge::{Merge, Min};

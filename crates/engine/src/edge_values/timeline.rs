@@ -1,25 +1,14 @@
 //! Each vertex's passing rows in order of time, for searches that want those of a short interval.
 
-use bytemuck::{Pod, Zeroable};
-use phantom_layout::Address;
-use phantom_runtime::{Pages, Workers};
+use phantom_runtime::{Pages, Workers, prefetch};
 
+use super::TimedRow;
 use super::slices::{SLICED_ONE_IN, Slice};
 use crate::edge::EdgeInput;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
 use crate::meter::Charge;
-use crate::vertex::Vertex;
-
-/// One row, as one of its ends sees it.
-#[derive(Clone, Copy, Pod, Zeroable)]
-#[repr(C)]
-pub struct TimedRow {
-    /// Its time if it leaves that end. If it arrives there, the complement, so that a search backwards also sees times rise.
-    pub time: i64,
-    /// Its other end, which may be outside the job's graph.
-    pub to: Address,
-}
+use crate::vertex::{Context, Vertex};
 
 /// The rows that leave each vertex, or those that arrive at it.
 pub struct Timeline {
@@ -32,7 +21,19 @@ impl Timeline {
     /// A vertex's rows, by ascending [`time`](TimedRow::time).
     #[inline]
     pub fn of(&self, v: Vertex) -> &[TimedRow] {
-        let (local_shard, index) = v.context.layout.numbering.split(v.master);
+        self.rows(v.context, v.master)
+    }
+
+    /// Starts loading those of a master's rows at which a search of them begins.
+    #[inline]
+    pub(crate) fn prefetch(&self, context: &Context, master: usize) {
+        let rows = self.rows(context, master);
+        (1..4).for_each(|quarter| prefetch(rows, quarter * rows.len() / 4));
+    }
+
+    #[inline]
+    fn rows(&self, context: &Context, master: usize) -> &[TimedRow] {
+        let (local_shard, index) = context.layout.numbering.split(master);
         let (starts, rows) = &self.shards[local_shard];
         &rows[starts[index]..starts[index + 1]]
     }

@@ -7,6 +7,7 @@
 mod cut;
 mod links;
 mod local;
+mod piece;
 mod stages;
 
 use bytemuck::{Pod, Zeroable};

@@ -1,7 +1,7 @@
 //! What [joining](super::links) does for each link and each piece: hook, climb to the root, and take its name.
 
-use super::links::Piece;
 use super::local::Pieces;
+use super::piece::Piece;
 
 /// A question for a piece on another node, and what it is asked for.
 #[derive(Clone, Copy, PartialEq, Eq)]

@@ -8,7 +8,7 @@ use phantom_layout::Beside;
 use super::answers::Answers;
 use crate::confinement::Subgraph;
 use crate::engine::Engine;
-use crate::footprint::{Cost, Needs};
+use crate::footprint::{Cost, Footprint, Needs};
 use crate::merge::Merge;
 use crate::meter::Meter;
 use crate::pass::{Budget, Keeper};
@@ -24,6 +24,8 @@ pub struct Graph {
     pub(crate) engine: Engine,
     pub(crate) meter: Meter,
     pub(crate) budget: Budget,
+    /// The part of that which its program has declared.
+    pub(super) footprint: Footprint,
     pub(super) spare_bytes: u64,
     pub(crate) jobs: Vec<JobGraph>,
     pub(super) answers: Answers,
@@ -46,14 +48,15 @@ impl Graph {
         jobs: Vec<JobGraph>,
         keeper: Option<Arc<dyn Keeper>>,
         budget: Budget,
-        spare_bytes: u64,
+        footprint: Footprint,
     ) -> Self {
         assert!((1..=MOST_JOBS).contains(&jobs.len()), "a pass has a bit for each of its jobs");
         Self {
             engine,
             meter: Meter::default(),
             budget,
-            spare_bytes,
+            footprint,
+            spare_bytes: budget.bytes.saturating_sub(footprint.total()),
             answers: Answers::new(keeper),
             job: 0,
             subgraph: jobs[0].selection.0.clone(),

@@ -101,7 +101,9 @@ impl Graph {
 
     /// Shows the pass's users what share of its work is done, from 0 to 1.
     pub fn report_progress(&self, share: f64) {
-        self.answers.keeper.iter().for_each(|keeper| keeper.share_done(share));
+        // The first report of a pass that resumes shows where it began.
+        let keeper = self.answers.keeper.as_ref().filter(|_| !self.engine.is_replaying());
+        keeper.into_iter().for_each(|keeper| keeper.share_done(share));
     }
 
     /// Ends a job with its output, unless it is closed already. It waits only if the disks are far behind.

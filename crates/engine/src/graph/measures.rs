@@ -6,6 +6,7 @@ use phantom_format::jobs::{End, Measured, Numbers};
 use phantom_layout::Address;
 
 use super::handle::Graph;
+use super::members::Members;
 use crate::addressed::Location;
 use crate::direction::{Direction, EVERY_EDGE};
 use crate::error::Result;
@@ -31,6 +32,13 @@ impl Readings {
     pub fn of(&self, v: Vertex) -> &[u64] {
         let (shard, index) = v.context.layout.numbering.split(v.master);
         self.0[shard].record(End::Own, index)
+    }
+
+    /// The same for each index of one shard, which is several times as quick.
+    #[inline]
+    pub fn in_shard<'a>(&'a self, members: Members) -> impl Fn(u32) -> &'a [u64] + Copy + use<'a> {
+        let measured = &*self.0[members.shard()];
+        move |index| measured.record(End::Own, index as usize)
     }
 }
 
@@ -66,7 +74,8 @@ impl Needs {
 impl Graph {
     /// What the job's measure with this number comes to.
     pub fn readings(&self, measure: usize) -> Readings {
-        self.jobs[self.job].readings[measure].clone()
+        // A rehearsal has none.
+        self.jobs[self.job].readings.get(measure).cloned().unwrap_or_default()
     }
 
     /// Whether the job's measures have been aggregated over the stored rows, so that its readings are its answer.

@@ -9,6 +9,7 @@ use phantom_format::columns::{Bitmap, Kind};
 use phantom_format::graph::{Part, PartColumn, Values};
 
 use super::handle::Graph;
+use super::members::Members;
 use super::row::OutputRow;
 use crate::bits::Bits;
 use crate::checkpoint::Persist;
@@ -61,21 +62,6 @@ impl Persist for Parts {
     }
 }
 
-/// The members of a set in one shard, which are the rows of its part of an output.
-#[derive(Clone, Copy)]
-pub struct Members<'a> {
-    shard: Shard<'a>,
-    set: &'a Bits,
-    len: usize,
-}
-
-impl Members<'_> {
-    /// A value for each, in the order of their rows.
-    pub fn map<R>(self, map: impl FnMut(Vertex) -> R) -> Vec<R> {
-        self.shard.map_members(self.set, self.len, map)
-    }
-}
-
 impl Graph {
     /// Makes an output with a row for each member of a set.
     pub fn output<R: OutputRow>(&mut self, set: &Vertices, row: impl Fn(Vertex) -> R + Sync) -> Output {
@@ -107,7 +93,7 @@ impl Graph {
         self.meter.note(Needs { row_bytes, ..Needs::default() });
         let failures = Mutex::new(BTreeMap::new());
         let output = self.output_parts(set, columns, |shard, len| {
-            let members = Members { shard, set: &set.bits, len };
+            let members = Members { shard, set: &set.bits, len, this_thread_only: Default::default() };
             let made = |at| column(members, at).map_err(|reason| failures.lock().insert(at, reason)).ok();
             (0..columns).filter_map(made).collect()
         });

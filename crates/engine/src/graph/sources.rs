@@ -43,7 +43,14 @@ impl Graph {
 
     /// The addresses of a job's sources in ascending order, if it names them by id.
     pub fn named_sources(&self, job: usize) -> Option<Arc<[Address]>> {
-        self.jobs[job].sources.clone()
+        let mut sources = self.jobs[job].sources.as_deref()?.to_vec();
+        sources.sort_unstable();
+        Some(sources.into())
+    }
+
+    /// Those of the job in the order of its list, without repeats.
+    pub fn listed_sources(&self) -> Option<Arc<[Address]>> {
+        self.jobs[self.job].sources.clone()
     }
 
     /// A job's sources, if a filter has picked them.

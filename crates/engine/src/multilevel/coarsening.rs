@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use super::level::Level;
 use super::lineage::Lineage;
 use super::sums::Sums;
-use crate::adjacency::{Name, Outbox, Talk};
+use crate::adjacency::{Name, Names, Outbox, Talk};
 use crate::error::Result;
 use crate::merge::Merge;
 
@@ -16,6 +16,10 @@ use crate::merge::Merge;
 pub struct Coarsening<'a> {
     pub(super) talk: Talk<'a>,
     pub(super) lineage: Lineage,
+    /// The lineage up to the level that was [gathered](super::gather), and the names that its blocks had.
+    pub(super) before_gathering: Option<(Lineage, Names)>,
+    /// How much memory a gathered level and its successors may take.
+    pub(super) room_to_gather: u64,
     pub(super) idle_sums: Mutex<Vec<Sums>>,
 }
 

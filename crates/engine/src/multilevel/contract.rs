@@ -3,8 +3,8 @@
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use super::coarsening::Coarsening;
+use super::gather::{self, Share};
 use super::level::{Head, Level};
-use super::replicate::{Share, concatenate};
 use crate::adjacency::{Name, Names};
 use crate::error::Result;
 use crate::merge::{Min, Sum};
@@ -14,15 +14,16 @@ const HAS_MEMBER: u64 = 1 << 63;
 
 impl Coarsening<'_> {
     /// Merges the blocks that have the same name in `parts`. The block of that name leads the new one, which is on its node.
-    /// Blocks without links are left out. If this level [is small](Level::is_small), the next is replicated.
+    /// Blocks without links are left out. If this level [is small](Level::is_small), the next is [always whole](Level::is_always_whole).
     ///
     /// A new block is in the same of the `groups` as its leader. Those are returned too, each named by one of its blocks.
+    /// A node gets neither if the first has taken over all of the level, and then has nothing more to do.
     pub async fn contract(
         &mut self,
         level: &Level,
         mut parts: Vec<Name>,
         groups: Vec<Name>,
-    ) -> Result<(Level, Vec<Name>)> {
+    ) -> Result<Option<(Level, Vec<Name>)>> {
         self.talk.change(&mut parts, |index, part| {
             *part = if level.degree(index) > 0 { *part } else { Name::NONE }
         });
@@ -39,17 +40,21 @@ impl Coarsening<'_> {
 
         let (rows, arrays) = self.merge_rows(level, &successors, &names).await?;
         drop(successors);
-        if level.is_small() && !level.is_replicated {
-            let mut share = Share::default();
-            heads.into_iter().zip(rows).for_each(|(head, row)| share.add(head, row.of(&arrays), Name));
-            let mut whole =
-                share.join(&mut self.talk, &names, names.nodes()).await?.expect("every node gets it");
-            whole.is_replicated = true;
-            return Ok((whole, concatenate(&mut self.talk, &names, names.nodes(), groups).await?));
-        }
-        let mut next = Level::of_names(&mut self.talk, names, heads, rows, arrays).await?;
-        next.is_replicated = level.is_replicated;
-        Ok((next, groups))
+        let is_always_whole = level.is_always_whole || level.is_small();
+        let Sum(links) =
+            self.talk.merge(&names, Sum(rows.iter().map(|row| u64::from(row.len)).sum::<u64>())).await?;
+        let fits = super::bytes_of_levels(true, names.total() as u64, links) <= self.room_to_gather;
+        let mut next =
+            if (is_always_whole && !names.is_whole()) || (fits && gather::is_worthwhile(&names, links)) {
+                let mut share = Share::default();
+                heads.into_iter().zip(rows).for_each(|(head, row)| share.add(head, row.of(&arrays), Name));
+                drop(arrays);
+                self.gather(share, names, groups).await?
+            } else {
+                Some((Level::of_names(&mut self.talk, names, heads, rows, arrays).await?, groups))
+            };
+        next.iter_mut().for_each(|(next, _)| next.is_always_whole = is_always_whole);
+        Ok(next)
     }
 
     /// Says that no level follows this one.

@@ -113,7 +113,7 @@ pub struct Level {
     pub(super) names: Names,
     pub(super) ghosts: Ghosts,
     pub(super) subscribers: Subscribers,
-    pub(super) is_replicated: bool,
+    pub(super) is_always_whole: bool,
     pub(super) heads: Vec<Head>,
     /// A long row has its heaviest links first. No block has a link to itself.
     pub(super) rows: Vec<Span>,
@@ -142,7 +142,7 @@ impl Level {
             names,
             ghosts,
             subscribers,
-            is_replicated: false,
+            is_always_whole: false,
             heads,
             rows,
             arrays,
@@ -190,9 +190,9 @@ impl Level {
         self.volume
     }
 
-    /// Whether every node has all of it.
-    pub fn is_replicated(&self) -> bool {
-        self.is_replicated
+    /// Whether one node has all of it on any cluster and in any memory, so that work on it never takes a barrier.
+    pub fn is_always_whole(&self) -> bool {
+        self.is_always_whole
     }
 
     /// The name of the block at a place.

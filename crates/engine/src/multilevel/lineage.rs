@@ -39,12 +39,17 @@ impl Lineage {
         Ok(())
     }
 
+    /// Ends it with the level that has these `names`, whose blocks' last `leaders` have been found elsewhere.
+    pub fn end_with(&mut self, names: Names, leaders: &[Address]) {
+        self.0.push((names, leaders.iter().map(|&leader| Fate { block: Name::NONE, leader }).collect()));
+    }
+
     /// The last leader of each block of the first level, once a level has been noted to have no successors.
     pub async fn leaders(mut self, talk: &mut Talk<'_>) -> Result<Vec<Address>> {
         while self.0.len() > 1 {
             self.join_last_two(talk).await?;
         }
-        let (_, fates) = &self.0[0];
+        let fates = self.0.first().map_or(&[][..], |(_, fates)| fates);
         Ok(talk.map(fates.len(), |index| fates[index].leader))
     }
 

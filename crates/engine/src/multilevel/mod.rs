@@ -3,8 +3,8 @@
 //! A [`Level`] is an undirected graph with whole weights. Its vertices are *blocks* of the job's vertices, and each block is on
 //! the node of the vertex that leads it. A [`Multilevel`] program is given the [`first`] level, in which every vertex is a block, and
 //! a [`Coarsening`]. With that its blocks [`choose`] among groups by the [`sums`] of their links, and it [`contract`]s a level to get the
-//! next, which [merges their rows](merge_rows) and extends the [`lineage`]. A level that is small enough is [`replicate`]d, after
-//! which every node does the same work without a barrier.
+//! next, which [merges their rows](merge_rows) and extends the [`lineage`]. A level that is small enough is [`gather`]ed on one node, which
+//! does the rest without a barrier.
 //!
 //! No checkpoint holds a level. A program that takes every choice from weights and [keys](Level::key), and none from names, gives
 //! the same answer on any layout.
@@ -13,10 +13,11 @@ mod choose;
 mod coarsening;
 mod contract;
 mod first;
+mod gather;
 mod level;
 mod lineage;
 mod merge_rows;
-mod replicate;
+mod numbering;
 mod sums;
 
 use std::sync::atomic::Ordering::Relaxed;
@@ -25,11 +26,11 @@ use phantom_layout::{Address, Census};
 
 pub use self::choose::{Appeal, Chooser};
 pub use self::coarsening::Coarsening;
+use self::gather::{Share, concatenate};
 pub use self::level::{Level, Links};
-use self::replicate::{Share, concatenate};
 use crate::adjacency::{Name, Names, Talk, as_atomics};
 use crate::error::Result;
-use crate::footprint::Cost;
+use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
 use crate::merge::{Merge, Or, Sum};
 use crate::meter::Charge;
@@ -37,10 +38,10 @@ use crate::state::Field;
 
 /// What is done in a [multilevel](Graph::multilevel) superstep. Every node must make the same `async` calls.
 pub trait Multilevel: Sync {
-    /// What it tells the program. It must be the same on every node.
+    /// What it tells the program. That of the first node counts.
     type Outcome: Merge;
 
-    /// Contracts the first level as often as it likes, and then [finishes](Coarsening::finish). `groups` has the name of a block
+    /// Contracts the first level as often as it likes, and then [finishes](Coarsening::finish) unless it is left with no level. `groups` has the name of a block
     /// for each of this node's blocks.
     ///
     /// It may hold 40 bytes for each block and 12 for each place, beside the latest level.
@@ -67,8 +68,8 @@ struct First {
     level: Option<Level>,
 }
 
-/// A first level of more links is worth its barriers.
-const MOST_GATHERED: u64 = 1 << 22;
+/// What it asks for beyond its needs, in order to gather levels of up to about 2e7 links.
+const ROOM_TO_GATHER: Cost = Cost { node_bytes: 1 << 30, ..Cost::NOTHING };
 
 /// The first level, two more that have merged next to nothing, and what a contraction holds between them. Ghosts that no message slot
 /// accounts for are at a hub, and have the room that is set aside for a checkpoint of all this.
@@ -78,11 +79,16 @@ fn cost(has_values: bool) -> Cost {
         unsaved_bits: 8 * BYTES_A_VERTEX,
         slot_bits: 8 * 2 * 24,
         edge_end_bytes: if has_values { 40 } else { 32 },
-        node_bytes: replicate::BYTES,
+        node_bytes: gather::BYTES,
         ..Cost::NOTHING
     }
 }
 const BYTES_A_VERTEX: u64 = 176;
+
+/// What a node needs to work on a level of which it has so many blocks and links, and on its successors.
+fn bytes_of_levels(has_weights: bool, blocks: u64, links: u64) -> u64 {
+    blocks * BYTES_A_VERTEX + links * cost(has_weights).edge_end_bytes
+}
 
 impl Graph {
     /// Sets memory aside for the graph's [levels](Level). Two vertices are joined with a weight of 1 if any edge joins them.
@@ -90,6 +96,7 @@ impl Graph {
     /// If the job `has_values`, only the edges that pass count. If those are sums of weights, two vertices are joined with a weight
     /// in proportion to that of their edges both ways.
     pub fn hierarchy(&mut self, has_values: bool) -> Hierarchy {
+        self.meter.note(Needs { optional: ROOM_TO_GATHER, ..Needs::default() });
         Hierarchy { has_values, first: None, _charge: self.meter.charge(cost(has_values)) }
     }
 
@@ -118,27 +125,31 @@ impl Graph {
         let name = |address| names.name_at(&context.layout.numbering, address);
         self.vertex_map(&vertices, |v| shared[v.master].store(name(leaders.get(v)).0, Relaxed));
 
+        let room_to_gather = gather::BYTES + self.spare_bytes();
         let mut coarsening = Coarsening {
             talk: self.talk(&context),
             lineage: Default::default(),
+            before_gathering: None,
+            room_to_gather,
             idle_sums: Default::default(),
         };
         if first.is_gathered {
             groups = concatenate(&mut coarsening.talk, names, 1, groups).await?;
+            coarsening.note_gathering(names.clone());
         }
         let mut outcome = P::Outcome::NOTHING;
-        let mut last = Vec::new();
         if let Some(level) = &first.level {
-            outcome = program.run(&mut coarsening, level, groups).await?;
-            last = coarsening.lineage.leaders(&mut coarsening.talk).await?;
+            outcome = program.run(&mut coarsening, level, groups).await?.only_if(names.rank() == 0);
         }
-        let mut talk = coarsening.talk;
-        if first.is_gathered {
-            outcome = talk.merge(names, outcome).await?;
+        let Coarsening { mut talk, lineage, before_gathering, .. } = coarsening;
+        let mut last = lineage.leaders(&mut talk).await?;
+        let outcome = talk.merge(names, outcome).await?;
+        if let Some((mut earlier, names)) = before_gathering {
             let mut own = talk.map(names.len(), |index| Address(names.name(index).0.into()));
             talk.read(&names.on_first_rank(), &mut own, |Address(name)| Name(name as u32), |it| last[it])
                 .await?;
-            last = own;
+            earlier.end_with(names, &own);
+            last = earlier.leaders(&mut talk).await?;
         }
         self.vertex_map(&vertices, |v| leaders.set(v, last[v.master]));
 
@@ -147,18 +158,16 @@ impl Graph {
         Ok(self.engine.end(total[0].with(outcome)))
     }
 
-    /// A filter often leaves so few edges that one node has room for them all. Where the blocks are changes no answer.
+    /// A filter often leaves so few edges that one node has room for them all, even if no memory is spare.
     async fn first_level(&mut self, has_values: bool) -> Result<First> {
         let level = if has_values { self.weighted_level().await? } else { self.plain_level().await? };
         let names = level.names.clone();
-        let bytes = |vertices, edge_ends| {
-            cost(has_values).on(&Census { vertices, edge_ends, ..Census::default() }, self.engine.copies)
-        };
         let Census { vertices, edge_ends, .. } = self.budget.census;
-        let fits = bytes(names.total() as u64, level.links) <= bytes(vertices, edge_ends) + replicate::BYTES;
+        let room = bytes_of_levels(has_values, vertices, edge_ends) + gather::BYTES + self.spare_bytes();
+        let fits = bytes_of_levels(has_values, names.total() as u64, level.links) <= room;
         let context = self.engine.context.clone();
         let talk = &mut self.talk(&context);
-        let wants_it = names.rank() == 0 && !names.is_whole() && fits && level.links <= MOST_GATHERED;
+        let wants_it = names.rank() == 0 && fits && gather::is_worthwhile(&names, level.links);
         if talk.merge(&names, Or(u8::from(wants_it))).await? == Or(0) {
             return Ok(First { names, is_gathered: false, level: Some(level) });
         }
@@ -167,7 +176,7 @@ impl Graph {
             share.add(head, level.links(index), |place| level.name(place as usize));
         }
         drop(level);
-        Ok(First { level: share.join(talk, &names, 1).await?, names, is_gathered: true })
+        Ok(First { level: share.join(talk, &names).await?, names, is_gathered: true })
     }
 
     fn talk<'a>(&'a mut self, context: &'a crate::vertex::Context) -> Talk<'a> {

@@ -1,28 +1,43 @@
 //! Sets of lanes: for each master as masks, and for some masters, slots or edges as lists.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU32, AtomicU64, Ordering::Relaxed};
 
-use bytemuck::{Pod, Zeroable};
-use phantom_format::groups::Group;
-use phantom_runtime::Workers;
+use phantom_runtime::{Workers, prefetch_address};
 
-use crate::bits::Bits;
+use crate::bits::{Bits, transpose};
 use crate::cells::Words;
 use crate::channel::WORTH_FORKING;
+use crate::lanes::ones;
 
 /// A bit for each source of a round.
-pub(super) type Lanes = u16;
+pub(super) type Lanes = u64;
 
 /// The most sources in a round.
-pub const MOST_SOURCES: usize = Lanes::BITS as usize;
+pub(super) const MOST_SOURCES: usize = Lanes::BITS as usize;
 
 /// This many members are worth a thread, for work that leaves their numbers alone.
-pub(super) const LIGHT_WORK: usize = 4 * WORTH_FORKING;
+pub(super) const LIGHT_WORK: usize = (4 * WORTH_FORKING).next_multiple_of(64);
+
+/// The first so many lanes.
+pub(super) fn first_lanes(count: usize) -> Lanes {
+    !Lanes::MAX.unbounded_shl(count as u32)
+}
+
+/// How many of the lowest bytes hold all of some lanes.
+pub(super) fn bytes_for(lanes: Lanes) -> usize {
+    (lanes | 1).ilog2() as usize / 8 + 1
+}
+
+/// The position of a lane among some others.
+#[inline(always)]
+pub(super) fn position_among(lanes: Lanes, lane: usize) -> usize {
+    (lanes & !(Lanes::MAX << lane)).count_ones() as usize
+}
 
 /// A master or a message slot, with some of its lanes.
-#[derive(Clone, Copy, Default, Pod, Zeroable)]
-#[repr(C, packed(2))]
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[repr(C, packed(4))]
 pub(super) struct Member {
     pub number: u32,
     pub lanes: Lanes,
@@ -38,28 +53,22 @@ impl Member {
     pub fn number(self) -> usize {
         self.number as usize
     }
+
+    /// How many lanes it has.
+    #[inline]
+    pub fn count(self) -> usize {
+        { self.lanes }.count_ones() as usize
+    }
 }
 
-/// An entry of a list, and the lanes in which its edge lies on a shortest path.
+/// An entry of a list, and the lanes in which its edge may lie on a shortest path.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Link {
     /// A master or a message slot.
     pub row: u32,
-    pub master: u32,
+    /// What the entry stands for: a target, or one of the [senders](super::senders).
+    pub far: u32,
     pub lanes: Lanes,
-}
-
-/// The part of an ascending list whose numbers lie in a range.
-pub(super) fn among(members: &[Member], numbers: Range<usize>) -> &[Member] {
-    let position = |number: usize| members.partition_point(|member| member.number() < number);
-    &members[position(numbers.start)..position(numbers.end)]
-}
-
-/// The members that have any of some lanes, each with just those.
-pub(super) fn within(members: &[Member], lanes: Lanes) -> Vec<Member> {
-    let mut kept = Vec::new();
-    keep_busy(members.iter().map(|&member| Member { lanes: member.lanes & lanes, ..member }), &mut kept);
-    kept
 }
 
 /// Replaces a list by those of some members that have any lane. Which do is too random for a branch.
@@ -74,72 +83,95 @@ pub(super) fn keep_busy(members: impl ExactSizeIterator<Item = Member>, kept: &m
     kept.truncate(len);
 }
 
-/// Calls `visit` with each member of a list, in parallel if they are many.
-#[inline]
-pub(super) fn for_each_member(workers: &Workers, members: &[Member], visit: impl Fn(Member) + Sync) {
-    workers.map(members.chunks(LIGHT_WORK), |members| members.iter().for_each(|&member| visit(member)));
-}
-
-/// Some lanes for each master. Threads that write one master's at once would lose bits.
+/// Some lanes for each master, in as few bytes as hold those of any round. Threads that write one master's at once would lose bits.
 pub(super) struct Masks {
     words: Words,
     masters: usize,
+    /// Those of one mask: 1, 2, 4 or 8.
+    bytes: usize,
 }
 
 impl Masks {
-    pub fn new(masters: usize, workers: &Workers) -> Self {
-        Self { words: Words::zeroed(masters / 4 + 1, workers), masters }
+    pub fn new(masters: usize, lanes: usize, workers: &Workers) -> Self {
+        let bytes = Self::bytes_each(lanes);
+        Self { words: Words::zeroed((masters * bytes).div_ceil(size_of::<u64>()), workers), masters, bytes }
     }
 
-    /// The mask of each master.
-    #[inline]
-    pub fn all(&self) -> &[AtomicU16] {
-        // SAFETY: the words hold that many masks, and are never read or written in any other way.
-        unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters) }
+    /// The bytes of a mask of so many lanes.
+    pub fn bytes_each(lanes: usize) -> usize {
+        lanes.div_ceil(8).next_power_of_two()
     }
 
-    /// The address of the first mask. They go on for one beyond the last master's.
-    #[cfg(all(target_arch = "x86_64", not(miri)))]
-    #[inline]
-    pub fn start(&self) -> *const Lanes {
-        self.words.as_ptr().cast()
+    pub fn masters(&self) -> usize {
+        self.masters
+    }
+
+    pub fn size(&self) -> usize {
+        self.masters * self.bytes
     }
 
     /// Gives each master the lanes of the sets that it is in, and no others.
     pub fn fill(&self, sets: &[(&Bits, Lanes)], workers: &Workers) {
-        workers.map(self.all().chunks(LIGHT_WORK).enumerate(), |(part, masks)| {
-            for (masks, first) in masks.chunks(16).zip((part * LIGHT_WORK..).step_by(16)) {
-                let mut filled = [0; 16];
-                for &(set, lanes) in sets {
-                    let bits = (set.word(first) >> (first % 64)) as u16;
-                    (0..16).for_each(|bit| filled[bit] |= if bits & 1 << bit != 0 { lanes } else { 0 });
+        workers.for_each(self.masters.div_ceil(LIGHT_WORK), |task| {
+            for first in (task * LIGHT_WORK..self.masters.min((task + 1) * LIGHT_WORK)).step_by(64) {
+                let mut square = [0; 64];
+                if let [(set, lanes)] = sets {
+                    square = std::array::from_fn(|bit| lanes * (set.word(first) >> bit & 1));
+                } else if !sets.is_empty() {
+                    sets.iter()
+                        .for_each(|(set, lanes)| ones(*lanes).for_each(|it| square[it] = set.word(first)));
+                    transpose(&mut square);
                 }
-                masks.iter().zip(filled).for_each(|(mask, lanes)| mask.store(lanes, Relaxed));
+                self.set_all(first..self.masters.min(first + 64), &square);
             }
         });
     }
 
-    #[inline]
-    pub fn get(&self, master: usize) -> Lanes {
-        self.all()[master].load(Relaxed)
-    }
-
-    /// The masks of a group of masters, each in the low half of a number. No thread may be changing any mask.
-    #[inline(always)]
-    pub fn of_group(&self, masters: Group) -> Group {
-        #[cfg(all(target_feature = "avx2", not(miri)))]
-        // SAFETY: a master's number has 31 bits, and the words go on for a mask beyond the last master's.
-        return unsafe {
-            let places = masters.map(|master| master.min(self.masters.saturating_sub(1) as u32));
-            let masks = self.start().cast();
-            bytemuck::cast(std::arch::x86_64::_mm256_i32gather_epi32::<2>(masks, bytemuck::cast(places)))
+    /// The masters that have any of some lanes, in ascending order.
+    pub fn list(&self, lanes: Lanes, workers: &Workers) -> Vec<Member> {
+        let of_task = |first: usize| {
+            let masters = first..self.masters.min(first + LIGHT_WORK);
+            let members = masters.map(|master| Member::new(master, self.get(master) & lanes));
+            Vec::from_iter(members.filter(|member| member.lanes != 0))
         };
-        #[cfg(not(all(target_feature = "avx2", not(miri))))]
-        masters.map(|master| self.get(master as usize).into())
+        workers.map((0..self.masters).step_by(LIGHT_WORK), of_task).concat()
     }
 
-    #[inline]
+    #[inline(always)]
+    fn set_all(&self, masters: Range<usize>, lanes: &[Lanes]) {
+        masters.zip(lanes).for_each(|(master, &lanes)| self.set(master, lanes));
+    }
+
+    #[inline(always)]
+    pub fn get(&self, master: usize) -> Lanes {
+        match self.bytes {
+            1 => self.all::<AtomicU8>()[master].load(Relaxed).into(),
+            2 => self.all::<AtomicU16>()[master].load(Relaxed).into(),
+            4 => self.all::<AtomicU32>()[master].load(Relaxed).into(),
+            _ => self.all::<AtomicU64>()[master].load(Relaxed),
+        }
+    }
+
+    #[inline(always)]
     pub fn set(&self, master: usize, lanes: Lanes) {
-        self.all()[master].store(lanes, Relaxed);
+        match self.bytes {
+            1 => self.all::<AtomicU8>()[master].store(lanes as u8, Relaxed),
+            2 => self.all::<AtomicU16>()[master].store(lanes as u16, Relaxed),
+            4 => self.all::<AtomicU32>()[master].store(lanes as u32, Relaxed),
+            _ => self.all::<AtomicU64>()[master].store(lanes, Relaxed),
+        }
+    }
+
+    /// Starts loading a master's mask.
+    #[inline(always)]
+    pub fn prefetch(&self, master: usize) {
+        prefetch_address(self.words.as_ptr().cast::<u8>().wrapping_add(master * self.bytes));
+    }
+
+    /// `Mask` must be the atomic integer of their size.
+    #[inline(always)]
+    fn all<Mask>(&self) -> &[Mask] {
+        // SAFETY: the words hold that many masks, and are never read or written in any other way.
+        unsafe { std::slice::from_raw_parts(self.words.as_ptr().cast(), self.masters) }
     }
 }

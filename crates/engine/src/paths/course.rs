@@ -4,9 +4,9 @@
 use bytemuck::{Pod, Zeroable};
 use serde::{Deserialize, Serialize};
 
-use super::arrays::{Lanes, MOST_SOURCES};
-use super::formats::{Format, NARROW_LEVELS};
-use super::narrowing::{Kept, NONE_SETTLED};
+use super::arrays::{Lanes, MOST_SOURCES, first_lanes};
+use super::formats::{Format, NARROW_LEVELS, NARROW_STEPS};
+use super::narrowing::{Kept, NONE_SETTLED, Owed};
 use crate::lanes::ones;
 use crate::merge::Merge;
 
@@ -20,8 +20,8 @@ pub(super) const WIDEST_TAIL: usize = 1 << 15;
 /// A round goes level by level no further than this, which bounds what it keeps for each level.
 const DEEPEST: usize = 1 << 16;
 
-/// No frontier is expected to grow more than so many times in one level.
-const STEEPEST: u64 = 64;
+/// A lane whose frontier has doubled to one in this many edges has *swollen*: it is about to take in much of the graph.
+const SWOLLEN: u64 = 2048;
 
 /// A level with one in this many edges is *heavy*. It is worth a second barrier, at which its targets ask for what they
 /// want.
@@ -34,7 +34,7 @@ const TAIL_SUPERSTEPS: usize = 16;
 pub(super) const STEPS_ALONE: usize = 64;
 
 /// What a node brings to a barrier. Weights are in entries of the layout's lists.
-#[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
 #[repr(C)]
 pub(super) struct Survey {
     /// The weight of the senders: in each lane, and in all.
@@ -51,10 +51,19 @@ pub(super) struct Survey {
     /// The lanes whose tail has turned out too wide.
     pub too_wide: Lanes,
     /// These are 1 if true of any node.
-    pub has_too_many_paths: u16,
+    pub has_too_many_paths: u8,
+    /// It has sent nothing, since some lanes may turn out to have to wait.
+    pub has_withheld: u8,
     /// Of the [later heavy level](Course::later_heavy_level).
-    pub lacks_record: u8,
-    pub lacks_room: u8,
+    pub lacks_record: u16,
+    pub lacks_room: u16,
+    pub has_overflowed: u16,
+}
+
+impl Default for Survey {
+    fn default() -> Self {
+        Self::NOTHING
+    }
 }
 
 impl Survey {
@@ -74,8 +83,10 @@ impl Merge for Survey {
         busy: 0,
         too_wide: 0,
         has_too_many_paths: 0,
+        has_withheld: 0,
         lacks_record: 0,
         lacks_room: 0,
+        has_overflowed: 0,
     };
 
     fn merge(self, other: Self) -> Self {
@@ -89,8 +100,10 @@ impl Merge for Survey {
             busy: self.busy | other.busy,
             too_wide: self.too_wide | other.too_wide,
             has_too_many_paths: self.has_too_many_paths | other.has_too_many_paths,
+            has_withheld: self.has_withheld | other.has_withheld,
             lacks_record: self.lacks_record | other.lacks_record,
             lacks_room: self.lacks_room | other.lacks_room,
+            has_overflowed: self.has_overflowed | other.has_overflowed,
         }
     }
 }
@@ -108,13 +121,15 @@ pub(super) enum Phase {
     Backward,
 }
 
-/// A level from which the forward pass has sent.
+/// A step that the forward pass has taken.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Step {
     pub lanes: Lanes,
     weight: u64,
     senders: u64,
     is_heavy: bool,
+    /// Whether the level that it reached may keep narrow numbers.
+    reaches_narrow: bool,
     /// Whether it is known that none of its shortest paths crosses between nodes. That may not hold on another layout.
     #[serde(skip)]
     is_local: bool,
@@ -128,8 +143,8 @@ pub(super) struct Course {
     /// For each lane, the distance from which an earlier search from its source has added to its job's sums.
     settled_before: Vec<u32>,
     /// For each lane, how many of the steps it has taken part in, which is the distance of its last level.
-    depths: [u32; MOST_SOURCES],
-    /// There is one for each level but the top one.
+    depths: Vec<u32>,
+    /// There is one for each level but the first, which it reached.
     pub steps: Vec<Step>,
     /// The lanes that may have a frontier.
     pub alive: Lanes,
@@ -137,36 +152,42 @@ pub(super) struct Course {
     pub asks: bool,
     /// The lanes whose frontier has swollen.
     swollen: Lanes,
-    lane_weights: [u64; MOST_SOURCES],
+    lane_weights: Vec<u64>,
     /// For how many levels the same lanes have moved with no steep and heavy level, and how many of those had gone when
     /// tails were last tried.
     streak: usize,
     tried_at: usize,
     /// The message slots on a shortest path for each sender, as a moving average.
     crossings: f64,
-    /// Levels that weigh more than this are few enough to send narrow numbers.
+    /// How many levels may keep narrow numbers.
+    narrow_levels: usize,
+    /// Steps that weigh more than this are few enough to send narrow numbers.
     narrow_above: u64,
 }
 
 impl Course {
     pub fn starting(jobs: Vec<usize>, settled_before: Vec<u32>) -> Self {
-        let alive = ((1u32 << jobs.len()) - 1) as Lanes;
-        Self { phase: Phase::Forward, jobs, settled_before, alive, ..Self::default() }
+        let lanes = jobs.len();
+        Self {
+            phase: Phase::Forward,
+            jobs,
+            settled_before,
+            depths: vec![0; lanes],
+            alive: first_lanes(lanes),
+            lane_weights: vec![0; lanes],
+            ..Self::default()
+        }
     }
 
     /// Whether it could be that of a pass of so many jobs.
     pub fn is_sound(&self, jobs: usize) -> bool {
         self.jobs.len() <= MOST_SOURCES
-            && self.settled_before.len() == self.jobs.len()
+            && [self.settled_before.len(), self.depths.len(), self.lane_weights.len()] == [self.jobs.len(); 3]
             && self.jobs.iter().all(|&job| job < jobs)
     }
 
     /// The same course with only some of its lanes.
     pub fn narrowed(mut self, kept: Kept) -> Self {
-        fn array<T: Copy + Default>(kept: Kept, saved: [T; MOST_SOURCES]) -> [T; MOST_SOURCES] {
-            let mut items = kept.items(&saved);
-            std::array::from_fn(|_| items.next().unwrap_or_default())
-        }
         if let Phase::Tails { lanes, .. } = &mut self.phase {
             *lanes = kept.lanes(*lanes);
         }
@@ -174,10 +195,10 @@ impl Course {
         Self {
             jobs: kept.items(&self.jobs).collect(),
             settled_before: kept.items(&self.settled_before).collect(),
-            depths: array(kept, self.depths),
+            depths: kept.items(&self.depths).collect(),
             alive: kept.lanes(self.alive),
             swollen: kept.lanes(self.swollen),
-            lane_weights: array(kept, self.lane_weights),
+            lane_weights: kept.items(&self.lane_weights).collect(),
             ..self
         }
     }
@@ -189,10 +210,11 @@ impl Course {
         here.min(self.settled_before[lane])
     }
 
-    /// Whether the job of a lane has yet to get the dependencies of the vertices so many levels from the lane's last.
+    /// Whether the job of a lane has yet to get the dependencies of the vertices so many levels from the lane's last. A source
+    /// does not depend on itself.
     pub fn is_owed(&self, lane: usize, levels: i64) -> bool {
         let distance = i64::from(self.depths[lane]) + levels;
-        self.settled_before.get(lane).is_some_and(|&settled| distance < i64::from(settled))
+        (1..self.settled_before[lane].into()).contains(&distance)
     }
 
     /// The lanes of some jobs.
@@ -209,32 +231,67 @@ impl Course {
         }
     }
 
-    /// Notes a step forward, and decides what follows. So many tails fit in memory at once.
-    pub fn advance(&mut self, survey: &Survey, nodes: usize, tails_at_once: usize) {
-        let lanes = self.moving();
-        let last = self.steps.last_mut().map(|last| {
-            last.is_local = survey.arrivals == 0;
-            *last
-        });
-        self.alive &= survey.busy;
-        if lanes & survey.busy == 0 {
-            return;
+    /// Whether any of the moving lanes may yet have to wait for another.
+    pub fn may_wait(&self) -> bool {
+        self.alive & !self.swollen != 0 && !self.alive.is_power_of_two()
+    }
+
+    /// The levels that some lanes had last reached after so many steps, each with its share of those lanes.
+    pub fn last_levels(&self, steps: usize, mut lanes: Lanes) -> Vec<(usize, Lanes)> {
+        let mut levels = Vec::new();
+        for level in (0..=steps).rev() {
+            let here = level.checked_sub(1).map_or(lanes, |step| self.steps[step].lanes & lanes);
+            levels.extend((here != 0).then_some((level, here)));
+            lanes &= !here;
+            if lanes == 0 {
+                break;
+            }
         }
+        levels
+    }
+
+    /// Whether a level may keep narrow numbers.
+    pub fn is_narrow(&self, level: usize) -> bool {
+        level > 0 && self.steps[level - 1].reaches_narrow
+    }
+
+    /// Is told what the [moving](Self::moving) lanes have sent, and gives those that take the step. One that turns out to have
+    /// swollen does not, if it has others to wait for. So what waits is small. So many tails fit in memory at once.
+    pub fn advance(&mut self, survey: &Survey, nodes: usize, tails_at_once: usize) -> Lanes {
+        let sent = self.moving();
+        if let Some(last) = self.steps.last_mut() {
+            last.is_local = survey.arrivals == 0;
+        }
+        self.alive &= survey.busy | !sent;
+        for lane in ones(sent) {
+            let weight = survey.lane_weights[lane];
+            let has_doubled = weight >= 2 * self.lane_weights[lane];
+            self.swollen |= Lanes::from(has_doubled && weight * SWOLLEN >= survey.whole) << lane;
+            self.lane_weights[lane] = weight;
+        }
+        let lanes = self.moving();
+        if lanes == 0 || lanes & !sent != 0 || survey.has_withheld != 0 {
+            self.asks = false;
+            return 0;
+        }
+        let weight = survey.weight.min(ones(lanes).map(|lane| survey.lane_weights[lane]).sum());
+        self.add_step(lanes, &Survey { weight, ..*survey }, nodes, tails_at_once);
+        lanes
+    }
+
+    /// Notes a step forward, and decides what follows.
+    fn add_step(&mut self, lanes: Lanes, survey: &Survey, nodes: usize, tails_at_once: usize) {
+        let last = self.steps.last().copied();
         let Survey { weight, senders, whole, .. } = *survey;
         let is_heavy = survey.is_heavy();
-        self.steps.push(Step { lanes, weight, senders, is_heavy, is_local: false });
+        let reaches_narrow = is_heavy && self.narrow_levels < NARROW_LEVELS;
+        self.narrow_levels += usize::from(reaches_narrow);
+        self.steps.push(Step { lanes, weight, senders, is_heavy, reaches_narrow, is_local: false });
+        ones(lanes).for_each(|lane| self.depths[lane] += 1);
         // Asking costs what the unseen vertices weigh, and while those are most, most of what is sent is wanted anyway.
         let growth = (weight as f64 / last.map_or(1, |last| last.weight.max(1)) as f64).min(8.0);
         let next_weight = (weight as f64 * growth) as u64;
         self.asks = next_weight.min(survey.unseen) * HEAVY >= whole && 2 * next_weight > survey.unseen;
-        for lane in ones(lanes) {
-            self.depths[lane] += 1;
-            let weight = survey.lane_weights[lane];
-            let growth = (weight / self.lane_weights[lane].max(1)).min(STEEPEST);
-            // Two lanes like it would make the next level heavy, so it is about to take in much of the graph.
-            self.swollen |= Lanes::from(growth >= 2 && 2 * weight * growth * HEAVY >= whole) << lane;
-            self.lane_weights[lane] = weight;
-        }
 
         let Some(last) = last else { return };
         let is_steep = weight > 2 * last.weight || last.weight > 2 * weight;
@@ -244,7 +301,6 @@ impl Course {
         }
         self.streak += 1;
         self.crossings += (survey.arrivals as f64 / last.senders.max(1) as f64 - self.crossings) / 2.0;
-        let lanes = lanes & self.alive;
         if survey.has_too_many_paths != 0 || self.steps.len() == DEEPEST {
             self.phase = Phase::Tails { lanes: self.alive, must: true };
         } else if nodes > 1 && !is_steep && self.favours_tails(lanes, nodes, tails_at_once) {
@@ -272,7 +328,7 @@ impl Course {
     pub fn turn_back(&mut self) {
         let mut weights = Vec::from_iter(self.steps.iter().map(|step| step.weight));
         weights.sort_unstable();
-        self.narrow_above = weights.iter().rev().nth(NARROW_LEVELS).copied().unwrap_or(0);
+        self.narrow_above = weights.iter().rev().nth(NARROW_STEPS).copied().unwrap_or(0);
         self.asks = false;
         self.phase = Phase::Backward;
     }
@@ -303,4 +359,25 @@ impl Course {
 
 fn turns(lanes: Lanes, at_once: usize) -> usize {
     (lanes.count_ones() as usize).div_ceil(at_once).max(1)
+}
+
+impl Kept {
+    /// Chooses at most `width` of the lanes of some jobs, and takes the others' sources out of those that their jobs have `started`.
+    pub fn choose(
+        course: &Course,
+        kept_jobs: u64,
+        width: usize,
+        started: &mut [usize],
+        owed: &mut Owed,
+    ) -> Option<Self> {
+        let wanted = Vec::from_iter(ones(course.lanes_of(kept_jobs)));
+        let (kept, given_back) = wanted.split_at(width.min(wanted.len()));
+        // A job's lanes have the last sources that it started, in order.
+        for &lane in given_back.iter().rev() {
+            let job = course.jobs[lane];
+            started[job] = started[job].checked_sub(1)?;
+            owed.insert((job, started[job]), course.settled_from(lane));
+        }
+        Some(Self(kept.iter().fold(0, |lanes, lane| lanes | 1 << lane)))
+    }
 }

@@ -1,17 +1,17 @@
 //! Sums over the shortest paths from many sources: the two passes of Brandes' algorithm (2001).
 //!
-//! Sources go in *rounds* of up to sixteen, a lane each, whatever their jobs and filters. A round goes forward level by
+//! Sources go in *rounds* of up to 64, a lane each, whatever their jobs and filters. A round goes forward level by
 //! level and counts the paths to each vertex, and then back through the same levels. Few of the edges that a
-//! search reaches lie on a shortest path, so each level first finds those, with a bit for each lane, and touches
-//! numbers only along them.
+//! search reaches lie on a shortest path, so each step first finds those, with a bit for each lane, and touches
+//! numbers only along them. A level has numbers only for the pairs of vertex and lane that it has reached.
 //!
-//! - `round` takes the steps, and `course` decides which. `levels`, `arrays` and `numbers` are what a node keeps
-//!   meanwhile, and `persist` saves that. `narrowing` restores it in fewer lanes. Its threads share a `workspace`.
-//! - `carry` is one level: a `scan` finds its edges with a `sieve`, and `sums` adds along them. Its `local` half fills the waits
-//!   of its `remote` half, which sends `letters` down the message `slots`. All threads share the slots of `hubs`. The backward
-//!   pass sends only down those in the forward pass's `record`.
-//! - Numbers travel in one of the `formats`, where the error bound is proved. `packing` makes bytes of their codes.
-//! - `room` says what memory all that takes, and how many jobs a round can therefore have.
+//! - `round` starts and ends one, `steps` takes its steps, and `course` decides which. A node keeps its `levels` in a `store`, and `persist`
+//!   saves them. `narrowing` restores them in fewer lanes. Its threads share `arrays` in a `workspace`.
+//! - `carry` is one step. Its `remote` half sends `letters` down the message `slots`, which then join the `senders`. The backward pass
+//!   sends only down those in the forward pass's `record`. Its `local` half then has the targets pull, or sorts what is `pushed` to them.
+//! - In both halves a `scan` finds the edges with a `sieve`, and `sums` adds along them.
+//! - Numbers travel and are kept in one of the `formats`, where the error bound is proved. `packing` makes bytes of their codes.
+//! - `room` says what memory all that takes, and how many sources a round can therefore have.
 //! - `settle` applies the equation to a level whose sums are complete.
 //! - `tail` finishes a deep, thin search with far fewer barriers than it has levels. It keeps `visits` in place of
 //!   levels, `tails` runs its supersteps, and `saved_tails` is what checkpoints hold of it.
@@ -20,23 +20,25 @@ mod arrays;
 mod carry;
 mod course;
 mod formats;
-mod hubs;
 mod letters;
 mod levels;
 mod local;
 mod narrowing;
-mod numbers;
 mod packing;
 mod persist;
+mod pushed;
 mod record;
 mod remote;
 mod room;
 mod round;
 mod saved_tails;
 mod scan;
+mod senders;
 mod settle;
 mod sieve;
 mod slots;
+mod steps;
+mod store;
 mod sums;
 mod tail;
 mod tails;
@@ -46,24 +48,23 @@ mod workspace;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytemuck::{Pod, Zeroable};
 use parking_lot::RwLock;
 use phantom_layout::Address;
 
-use self::arrays::MOST_SOURCES;
-use self::course::{IN, OUT};
-use self::hubs::Hubs;
+use self::course::Phase;
 use self::levels::Levels;
 use self::persist::Resting;
 use self::record::Record;
-use self::room::lanes_for;
+use self::room::{Grant, Room};
 use self::round::Rounds;
-use self::visits::Visits;
 use self::workspace::Arrays;
 use crate::bits::Bits;
 use crate::cells::Words;
 use crate::error::Result;
 use crate::graph::{Graph, SourceList};
-use crate::merge::{Max, Sum};
+use crate::merge::{Max, Merge};
+use crate::pass::Narrowing;
 use crate::vertex::{PassId, Vertex};
 
 /// What the backward pass works out for one vertex and one source.
@@ -86,9 +87,27 @@ pub struct ShortestPaths {
 /// What one job searches.
 struct Searches {
     vertices: Arc<Bits>,
-    /// How many those are on all nodes.
-    size: u64,
+    /// The share that those are of the vertices on all nodes.
+    share: f64,
+    /// The same on the node where that is greatest.
+    greatest_share: f64,
     sources: Vec<Address>,
+}
+
+/// How many vertices a job has on some nodes, and the greatest share that they are of any one's.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct Size {
+    all: f64,
+    greatest_share: f64,
+}
+
+impl Merge for Size {
+    const NOTHING: Self = Self { all: 0.0, greatest_share: 0.0 };
+
+    fn merge(self, other: Self) -> Self {
+        Self { all: self.all + other.all, greatest_share: self.greatest_share.max(other.greatest_share) }
+    }
 }
 
 /// The sum of each vertex's dependencies on all of one job's sources.
@@ -107,43 +126,47 @@ impl Totals {
 }
 
 impl ShortestPaths {
-    /// The most sources that are searched together.
-    pub const LANES: usize = MOST_SOURCES;
+    /// The greatest width that is worth its memory. Up to four times as many sources are searched together, as far as they fit in that.
+    pub const LANES: usize = 16;
 
     /// Prepares to search from the sources of each job of the pass, within that job's graph. Call it before the first superstep.
     pub async fn new(graph: &mut Graph, sources: &[SourceList]) -> Result<Self> {
         let masters = graph.engine.context.masters();
-        let size = |job: usize| Sum(graph.vertices_of(job).bits.count(0..masters) as u64);
-        let sizes = Vec::from_iter((0..sources.len()).map(size));
+        let sets = (0..sources.len()).map(|job| graph.vertices_of(job)).chain([graph.all_vertices()]);
+        let masters_here = graph.all_vertices().bits.count(0..masters).max(1);
+        let size =
+            |count: usize| Size { all: count as f64, greatest_share: count as f64 / masters_here as f64 };
+        let sizes = Vec::from_iter(sets.map(|set| size(set.bits.count(0..masters))));
         let sizes = graph.engine.channel.reduce(&sizes).await?;
         let narrowing = graph.narrowing();
-        let count = |job: usize| sources[job].addresses.len();
-        let full_width = lanes_for((0..sources.len()).map(count).sum(), graph.width());
-        let kept = (0..sources.len()).filter(|&job| narrowing.keeps(job));
-        let width = lanes_for(kept.map(count).sum(), full_width.min(narrowing.breadth));
-        let context = &graph.engine.context;
-        let spare = usize::try_from(graph.spare_bytes()).unwrap_or(usize::MAX);
+        let grant = |narrowing: Narrowing| {
+            let kept = (0..sources.len()).filter(|&job| narrowing.keeps(job));
+            let count = kept.clone().map(|job| sources[job].addresses.len()).sum();
+            Grant { jobs: kept.count(), sources: count, width: graph.width(), breadth: narrowing.breadth }
+        };
+        let room = Room::new(graph, grant(narrowing));
         let rounds = Rounds {
             course: Default::default(),
             started: vec![0; sources.len()],
             owed: Default::default(),
             totals: vec![None; sources.len()],
-            arrays: Arrays::new(context.masters(), width, &context.workers),
-            hubs: [OUT, IN].map(|side| Hubs::new(&context.layout, side, width, &context.workers)),
-            levels: Levels::new(context.masters(), width),
-            record: Record::new(spare.saturating_add(Visits::largest(context.masters()))),
+            arrays: Arrays::new(&graph.engine.context, room.most_lanes()),
+            levels: Levels::new(),
+            record: Record::new(room.record()),
+            has_overflowed: false,
             tails: None,
-            tails_at_once: width,
+            tails_at_once: room.most_lanes(),
+            room,
             restored: None,
             narrowing,
-            width,
-            full_width,
-            allowed_width: graph.width(),
+            full_width: grant(Narrowing::NONE).most_lanes(),
             arrivals: 0,
+            last_weight: 0,
         };
         let searches = |(job, list): (usize, &SourceList)| Searches {
             vertices: graph.vertices_of(job).bits,
-            size: sizes[job].0,
+            share: sizes[job].all / sizes[sources.len()].all.max(1.0),
+            greatest_share: sizes[job].greatest_share,
             sources: list.addresses.clone(),
         };
         Ok(Self {
@@ -159,7 +182,8 @@ impl ShortestPaths {
     /// `equation` is called for each source with each other vertex that it reaches. It is given the number of shortest
     /// paths to the vertex, and the sum of what was passed back to it. To keep them in range, the first may have been
     /// divided by some factor and the second multiplied by it, which must multiply `passed_back` and leave `own` alone.
-    /// Totals are within 1e-6 of exact ones, if it only multiplies, divides and adds.
+    /// Totals are within 1e-6 of exact ones, if it only multiplies, divides and adds. If nothing was passed back, `own` must be
+    /// zero. `passed_back` times the number of paths must be from 1 to 2^60.
     pub async fn next_job(
         &mut self,
         graph: &mut Graph,
@@ -178,8 +202,14 @@ impl ShortestPaths {
                     let mut rounds = self.rounds.0.write().take().expect("no superstep has failed");
                     let total = rounds.superstep(engine, &self.searches, &equation).await?;
                     engine.channel.report.work += std::mem::take(rounds.arrays.work.get_mut()) as u64;
+                    let bytes = rounds.room.bytes();
+                    let is_between = rounds.course.phase == Phase::BetweenRounds;
+                    let share_done = is_between.then(|| rounds.share_done(&self.searches));
                     *self.rounds.0.write() = Some(rounds);
-                    engine.end(total.with(Max({ total.value }.0 | self.ended)))
+                    let ended = engine.end(total.with(Max({ total.value }.0 | self.ended)));
+                    graph.lower_state(bytes);
+                    share_done.into_iter().for_each(|share| graph.report_progress(share));
+                    ended
                 }
             };
             self.ended = ended;

@@ -1,4 +1,4 @@
-//! Going on with a round in fewer lanes than it was saved with.
+//! Going on with a round in fewer lanes than it was saved with, or in none if it is given up.
 //!
 //! The lanes of jobs that are left out are dropped. Of the others, as many as fit go on where they were, and the rest give
 //! their sources back. Such a source may already have added to its job's sums, but only for all vertices from some distance
@@ -7,9 +7,7 @@
 use std::collections::BTreeMap;
 
 use super::arrays::Lanes;
-use super::course::Course;
 use crate::lanes::ones;
-use crate::pass::Narrowing;
 
 /// For a job and the position of one of its sources, the distance from which the dependencies on it are in the job's sums.
 pub(super) type Owed = BTreeMap<(usize, usize), u32>;
@@ -19,28 +17,9 @@ pub(super) const NONE_SETTLED: u32 = u32::MAX;
 
 /// The lanes of a saved round that go on. They keep their order, and are numbered from 0.
 #[derive(Clone, Copy)]
-pub(super) struct Kept(Lanes);
+pub(super) struct Kept(pub Lanes);
 
 impl Kept {
-    /// Chooses at most `width` lanes, and takes the others' sources out of those that their jobs have `started`.
-    pub fn choose(
-        course: &Course,
-        narrowing: Narrowing,
-        width: usize,
-        started: &mut [usize],
-        owed: &mut Owed,
-    ) -> Option<Self> {
-        let wanted = Vec::from_iter(ones(course.lanes_of(!narrowing.left_out)));
-        let (kept, given_back) = wanted.split_at(width.min(wanted.len()));
-        // A job's lanes have the last sources that it started, in order.
-        for &lane in given_back.iter().rev() {
-            let job = course.jobs[lane];
-            started[job] = started[job].checked_sub(1)?;
-            owed.insert((job, started[job]), course.settled_from(lane));
-        }
-        Some(Self(kept.iter().fold(0, |lanes, lane| lanes | 1 << lane)))
-    }
-
     /// The new number of a saved lane, if it goes on.
     #[inline]
     pub fn lane(self, saved: usize) -> Option<usize> {

@@ -2,69 +2,51 @@
 //!
 //! They are kept only in the room that tails leave, and never in a checkpoint: they are named by one layout's numbers.
 
-use std::ops::Range;
-
-use parking_lot::Mutex;
-
-use super::slots::Request;
+use super::letters::Request;
 
 pub(super) struct Record {
-    /// The levels of which it has every slot. The next one is being recorded.
-    levels: Range<usize>,
+    /// The steps of which it has every slot, from the `first` on.
+    steps: Vec<Vec<Request>>,
+    first: usize,
     /// The bytes that it may take.
     room: usize,
-    kept: Mutex<Kept>,
-}
-
-#[derive(Default)]
-struct Kept {
-    /// Each after its level.
-    requests: Vec<(usize, Request)>,
-    /// It is more than the room once a request has been left out.
+    /// It is more than the room once a step has been left out.
+    wanted: usize,
     bytes: usize,
 }
 
 impl Record {
     pub fn new(room: usize) -> Self {
-        Self { levels: 0..0, room, kept: Mutex::default() }
+        Self { steps: Vec::new(), first: 0, room, wanted: 0, bytes: 0 }
     }
 
-    /// Empties it, to begin again at a level.
-    pub fn restart(&mut self, level: usize) {
-        self.kept = Mutex::default();
-        self.levels = level..level;
+    /// Empties it, to begin again at a step.
+    pub fn restart(&mut self, step: usize) {
+        *self = Self { first: step, ..Self::new(self.room) };
     }
 
-    /// The bytes of its room that it has not taken.
-    pub fn room_left(&self) -> usize {
-        self.room.saturating_sub(self.kept.lock().bytes)
+    /// Its memory.
+    pub fn size(&self) -> usize {
+        self.bytes
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.kept.lock().bytes == 0
-    }
-
-    pub fn add(&self, request: Request) {
-        let mut kept = self.kept.lock();
-        kept.bytes += size_of::<(usize, Request)>() + size_of_val(&*request.slots);
-        if kept.bytes <= self.room {
-            kept.requests.push((self.levels.end, request));
+    /// Adds the slots of the next step forward, unless they do not fit.
+    pub fn add_step(&mut self, requests: Vec<Request>) {
+        self.wanted += requests.iter().map(Request::size).sum::<usize>();
+        if self.wanted <= self.room {
+            self.bytes = self.wanted;
+            self.steps.push(requests);
         }
     }
 
-    pub fn end_level(&mut self) {
-        self.levels.end += usize::from(self.kept.get_mut().bytes <= self.room);
+    pub fn has(&self, step: usize) -> bool {
+        (self.first..self.first + self.steps.len()).contains(&step)
     }
 
-    pub fn has(&self, level: usize) -> bool {
-        self.levels.contains(&level)
-    }
-
-    /// Takes out the requests of a level if it has them all, and drops those of deeper ones.
-    pub fn take(&self, level: usize) -> Option<Vec<Request>> {
-        let requests = &mut self.kept.lock().requests;
-        let first = requests.partition_point(|&(made_at, _)| made_at < level);
-        let of_level = requests.drain(first..).filter(|&(made_at, _)| made_at == level);
-        self.has(level).then(|| of_level.map(|(_, request)| request).collect())
+    /// Takes out the requests of a step if it has them, and drops those of later ones.
+    pub fn take(&mut self, step: usize) -> Option<Vec<Request>> {
+        let has_it = self.has(step);
+        self.steps.truncate((step + 1).saturating_sub(self.first));
+        self.steps.pop_if(|_| has_it)
     }
 }

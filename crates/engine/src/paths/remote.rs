@@ -1,49 +1,66 @@
-//! The part of a level's sums that crosses between nodes.
+//! The first half of a step: bringing the numbers that cross between nodes.
 //!
 //! A number is worth sending only down a message slot, and in a lane, that has a target at its far end. A [`Request`]
 //! lists such slots. Requests come from an exchange in which the targets ask, or from the record of the
 //! forward pass. Asking takes a barrier, so a thin level sends without it, and the far end drops what it does not want.
 //!
-//! Mirrors hold nothing: a merging mirror's sum is made as it is sent, and what a read copy gets goes straight to its
-//! members.
+//! A merging mirror's sum is made as it is sent. A slot that brings numbers holds them until the step is over, and is then one more
+//! of the [senders](super::senders).
 
 use std::convert::identity;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_layout::Entry;
 use phantom_transport::Exchange;
 
-use super::arrays::{Link, Member, keep_busy};
-use super::carry::{Carry, Party, split};
+use super::arrays::{Link, Member};
+use super::carry::{Carry, weigh_masks};
 use super::formats::Format;
-use super::hubs::Hubs;
-use super::letters::{Envelope, Letters};
-use super::local::Local;
-use super::numbers::{Rows, with_rows};
-use super::scan::{Chunk, Scan};
-use super::slots::{Request, Stretch, slot_of};
-use super::sums::{Push, gather};
+use super::letters::{Letter, Request};
+use super::levels::Numbers;
+use super::scan::Scan;
+use super::sieve::Far;
+use super::slots::{Stretch, sender_numbers, slot_of};
+use super::store::Lifetime;
+use super::sums::MOST_ROWS;
 use super::workspace::Scratch;
 use crate::channel::{Traffic, WORTH_FORKING};
 use crate::interleave::interleave;
 
+/// How a step's numbers travel, and how they are held.
+#[derive(Clone, Copy)]
+pub(super) struct Cargo {
+    pub format: Format,
+    /// Whether those that arrive are held in the narrow form, if that is exact.
+    pub is_narrow: bool,
+    /// Whether they are held even beyond the store's limit.
+    pub is_forced: bool,
+}
+
 /// The batches of one exchange.
 pub(super) struct Crossing<'a> {
     carry: &'a Carry<'a>,
-    local: &'a Local<'a>,
-    /// Those of each side.
-    hubs: &'a [Hubs; 2],
-    /// Who sends.
-    party: Party<'a>,
-    /// Absent if the party only asks.
-    format: Option<Format>,
+    /// Absent if the targets only ask.
+    cargo: Option<Cargo>,
+    /// The side by which its batches leave.
+    side: usize,
     tasks: Vec<Task>,
     weight: usize,
-    /// The requests that have come.
-    pub requests: Mutex<Vec<Request>>,
-    /// On how many slots numbers have come that some target took.
-    arrivals: AtomicUsize,
+    arrived: Mutex<Vec<Request>>,
+    sent: AtomicUsize,
+    has_overflowed: AtomicBool,
+}
+
+/// What an exchange has done.
+#[derive(Default)]
+pub(super) struct Crossed {
+    /// The slots that have been asked for, or that have brought numbers.
+    pub arrived: Vec<Request>,
+    /// The bytes that as many numbers as it sent would take here.
+    pub sent_bytes: usize,
+    /// Whether the store has refused any that came.
+    pub has_overflowed: bool,
 }
 
 enum Task {
@@ -51,153 +68,149 @@ enum Task {
     Requested(Request),
     /// Consecutive slots of a peer.
     Every(usize, Stretch),
-    /// Some of a peer's slots in ascending order, each once for each of its masters that is in the party.
+    /// Some of a peer's slots in ascending order, each once for each of its masters that takes part.
     Found(usize, Vec<(u32, Entry)>),
-    /// The slots of a peer's hubs, which have been merged.
-    Hubs(usize),
 }
 
 impl Task {
     fn peer(&self) -> usize {
-        let (Self::Requested(Request { peer, .. })
-        | Self::Every(peer, _)
-        | Self::Found(peer, _)
-        | Self::Hubs(peer)) = *self;
+        let (Self::Requested(Request { peer, .. }) | Self::Every(peer, _) | Self::Found(peer, _)) = *self;
         peer
     }
 }
 
 impl<'a> Crossing<'a> {
-    /// With a format, the senders' numbers travel: to those who asked, or else to all their neighbours. With none, the
-    /// targets say which lanes they want.
-    pub fn new(
-        carry: &'a Carry,
-        local: &'a Local,
-        hubs: &'a [Hubs; 2],
-        format: Option<Format>,
-        requests: Option<Vec<Request>>,
-    ) -> Self {
-        let party = if format.is_some() { carry.senders } else { carry.targets };
-        let side = &carry.layout.sides[party.side];
-        let entries = side.members.len() + side.terminal_count();
-        let (mut tasks, weight) = match (requests, party.members) {
-            _ if entries == 0 => (Vec::new(), 0),
-            (Some(mut requests), _) => {
-                requests.iter_mut().for_each(|request| hubs[party.side].take_over(request, None));
-                let slots = requests.iter().map(|request| request.slots.len()).sum::<usize>();
-                (requests.into_iter().map(Task::Requested).collect(), party.weight.max(slots * 4))
-            }
-            // Going from the masters to their slots takes a sort.
-            (None, Some(members)) if party.weight * 16 < entries.max(16 * WORTH_FORKING) => {
-                (slots_of(carry, party, members), party.weight)
-            }
-            (None, _) => {
-                hubs[party.side].take_all(carry.lanes);
-                (every_slot(carry, party.side), entries)
-            }
-        };
-        tasks.extend(hubs[party.side].merge(carry, party, format.is_some()).into_iter().map(Task::Hubs));
-        Self {
+    /// The targets that the masks have say which lanes they want.
+    pub fn asking(carry: &'a Carry) -> Self {
+        let side = 1 - carry.side;
+        let entries = entries_of(carry, side);
+        let masks = &carry.arrays.targets;
+        let weight = weigh_masks(masks, carry.lanes, &carry.layout.sides[side]);
+        if !are_few(weight, entries) {
+            return Self::new(carry, None, side, every_slot(carry, side), entries);
+        }
+        Self::new(
             carry,
-            local,
-            hubs,
-            party,
-            format,
-            tasks: interleave(tasks, carry.layout.numbering.rank(), Task::peer),
+            None,
+            side,
+            slots_of(carry, side, &masks.list(carry.lanes, carry.workers), weight),
             weight,
-            requests: Mutex::default(),
-            arrivals: AtomicUsize::new(0),
-        }
+        )
     }
 
-    /// Completes the level's sums once its numbers have come. Says on how many slots any came that some target took.
-    pub fn finish(self) -> usize {
-        self.local.finish();
-        self.hubs[self.carry.targets.side].spread(self.carry).into_iter().for_each(|used| self.record(used));
-        self.arrivals.into_inner()
-    }
-
-    fn record(&self, used: Request) {
-        self.arrivals.fetch_add(used.slots.len(), Relaxed);
-        if let Some(record) = self.carry.record {
-            record.add(used);
-        }
-    }
-
-    /// Finds the party's masters behind the slots of a task.
-    fn scan(&self, task: &Task, scan: &mut Scan) {
-        let Carry { layout, lanes, .. } = *self.carry;
-        let side = &layout.sides[self.party.side];
-        match task {
-            Task::Requested(Request { peer, slots }) => {
-                scan.slots(layout, self.party.side, *peer, slots, |position| slots[position].number);
+    /// The senders' numbers travel: to those who asked, or else to all their neighbours.
+    pub fn sending(carry: &'a Carry, cargo: Cargo, requests: Option<Vec<Request>>) -> Self {
+        let entries = entries_of(carry, carry.side);
+        let (tasks, weight) = match requests {
+            _ if entries == 0 || carry.level.lanes & carry.lanes == 0 => (Vec::new(), 0),
+            Some(requests) => {
+                let slots = requests.iter().map(|request| request.len).sum::<usize>();
+                (requests.into_iter().map(Task::Requested).collect(), carry.weight.max(slots * 4))
             }
-            Task::Every(peer, stretch) => {
+            None if are_few(carry.weight, entries) => {
+                let mut senders = Vec::new();
+                carry.level.list(0..usize::MAX, carry.lanes, &mut senders);
+                (slots_of(carry, carry.side, &senders, carry.weight), carry.weight)
+            }
+            None => (every_slot(carry, carry.side), entries),
+        };
+        Self::new(carry, Some(cargo), carry.side, tasks, weight)
+    }
+
+    fn new(carry: &'a Carry, cargo: Option<Cargo>, side: usize, tasks: Vec<Task>, weight: usize) -> Self {
+        let tasks = interleave(tasks, carry.layout.numbering.rank(), Task::peer);
+        let (arrived, sent, has_overflowed) = Default::default();
+        Self { carry, cargo, side, tasks, weight, arrived, sent, has_overflowed }
+    }
+
+    pub fn finish(self) -> Crossed {
+        let words = Numbers::words(self.sent.into_inner(), self.cargo.is_some_and(|cargo| cargo.is_narrow));
+        Crossed {
+            arrived: self.arrived.into_inner(),
+            sent_bytes: words * size_of::<u32>(),
+            has_overflowed: self.has_overflowed.into_inner(),
+        }
+    }
+
+    /// Finds the masters behind the slots of a task. `requested` has those of a request.
+    fn scan(&self, task: &Task, requested: &[Member], mut scan: Scan) -> usize {
+        let Carry { layout, lanes, .. } = *self.carry;
+        let side = &layout.sides[self.side];
+        match task {
+            Task::Requested(request) => {
+                scan.slots(layout, self.side, request.peer, requested, |position| requested[position].number);
+            }
+            Task::Every(_, stretch) => {
                 let slot = |end: usize| Member::new(end.wrapping_sub(stretch.offset), lanes);
-                for slots in self.hubs[self.party.side].around(*peer, stretch.slots.clone()) {
-                    let ends = stretch.end(slots.start)..stretch.end(slots.end);
-                    match stretch.has_mirrors {
-                        true => scan.sweep(&side.members, &side.members.piece(ends), slot),
-                        false => side.terminals.for_each(ends, |end, master| scan.pair(slot(end), master)),
-                    }
+                let ends = stretch.end(stretch.slots.start)..stretch.end(stretch.slots.end);
+                match stretch.has_mirrors {
+                    true => scan.sweep(&side.members, &side.members.piece(ends), slot),
+                    false => side.terminals.for_runs(ends, |first, masters| {
+                        scan.pairs(masters.iter().zip(first..).map(|(&master, end)| (slot(end), master)));
+                    }),
                 }
             }
-            Task::Hubs(_) => {}
             Task::Found(_, pairs) => {
-                pairs.iter().for_each(|&(number, master)| scan.pair(Member { number, lanes }, master));
+                scan.pairs(pairs.iter().map(|&(number, master)| (Member { number, lanes }, master)));
             }
         }
+        scan.finish()
     }
 
-    /// Adds the numbers of a batch to the targets behind its slots.
-    fn absorb(&self, request: Request, chunk: &mut Chunk, mut push: Push) -> usize {
-        let Request { peer, slots } = request;
-        let Carry { layout, targets, lanes, record, .. } = *self.carry;
-        let mut taken = record.map(|_| vec![0; slots.len()]);
-        let mut take = |links: &[Link]| {
-            if let Some(taken) = &mut taken {
-                links.iter().for_each(|link| taken[link.row as usize] |= link.lanes);
-            }
-            push.add(links);
+    /// Makes the slots of a batch senders. There is nothing if the store refuses their numbers.
+    fn hold(&self, Letter { request, slots, numbers, are_narrow }: &mut Letter, cargo: Cargo) -> Option<()> {
+        let are_narrow = *are_narrow && cargo.is_narrow;
+        let words = Numbers::words(numbers.len(), are_narrow);
+        // A slot's only number goes into its head.
+        let mut passing = vec![0; if numbers.len() == slots.len() { words } else { 0 }];
+        let start = match passing.is_empty() {
+            true => self.carry.store.take(words, Lifetime::Step, cargo.is_forced)?.start(),
+            false => passing.as_mut_ptr(),
         };
-        let mut scan = Scan::new(chunk, targets.masks, lanes, &mut take);
-        scan.slots(layout, targets.side, peer, &slots, |position| position as u32);
-        let work = scan.finish();
-        push.finish();
-        if let Some(taken) = taken {
-            let mut used = Vec::new();
-            keep_busy(slots.iter().zip(taken).map(|(&slot, lanes)| Member { lanes, ..slot }), &mut used);
-            used.shrink_to_fit();
-            self.record(Request { peer, slots: used });
+        let mut next = Numbers { start, are_narrow };
+        let senders = sender_numbers(self.carry.layout, 1 - self.side, request.peer, slots);
+        // SAFETY: there is room for all the numbers, which the store keeps until the step is over.
+        unsafe {
+            next.update(numbers, |_, number| number);
+            self.carry.arrays.senders.add(slots.iter().zip(senders).map(|(&slot, number)| {
+                let later = next.skip(slot.count());
+                (Member { number, ..slot }, std::mem::replace(&mut next, later))
+            }));
         }
-        work
+        Some(())
     }
 }
 
-/// Merges the numbers of masters into their slots.
-#[inline(never)]
-fn merge<const W: usize>(senders: Rows<W>, links: &[Link], letters: &mut Letters, envelope: Envelope) {
-    gather(
-        senders,
-        links,
-        |_| (),
-        #[inline(always)]
-        |slot, sums| letters.add(slot, sums, envelope),
-    );
+fn entries_of(carry: &Carry, side: usize) -> usize {
+    carry.layout.sides[side].members.len() + carry.layout.sides[side].terminal_count()
 }
 
-/// Merges only their lanes.
-fn merge_lanes(links: &[Link], letters: &mut Letters, envelope: Envelope) {
+/// Merges the lanes of links into their slots. It sends those once they fill a batch, but for the last, which may get more.
+fn ask(links: &[Link], slots: &mut Vec<Member>, mut send: impl FnMut(&[Member])) {
     for links in links.chunk_by(|link, next| link.row == next.row) {
         let lanes = links.iter().fold(0, |lanes, link| lanes | link.lanes);
-        letters.add_slot(Member { number: links[0].row, lanes }, envelope);
+        if let Some(last) = slots.last_mut().filter(|last| last.number == links[0].row) {
+            last.lanes |= lanes;
+            continue;
+        }
+        if slots.len() == MOST_ROWS {
+            send(slots);
+            slots.clear();
+        }
+        slots.push(Member { number: links[0].row, lanes });
     }
 }
 
-/// The slots of a few masters.
-fn slots_of(carry: &Carry, party: Party, members: &[Member]) -> Vec<Task> {
-    let side = &carry.layout.sides[party.side];
-    let parts = carry.workers.map(split(members, party.weight), |members| {
+/// Whether it is quicker to go from masters of some weight to their slots, which takes a sort, than to read so many entries of all slots.
+fn are_few(weight: usize, entries: usize) -> bool {
+    weight * 16 < entries.max(16 * WORTH_FORKING)
+}
+
+/// The slots on one side of a few masters, whose rows there have about some `weight`.
+fn slots_of(carry: &Carry, which: usize, members: &[Member], weight: usize) -> Vec<Task> {
+    let side = &carry.layout.sides[which];
+    let each = members.len().div_ceil((weight / WORTH_FORKING).max(1)).max(1);
+    let parts = carry.workers.map(members.chunks(each), |members| {
         let mut by_peer = vec![Vec::new(); side.peers.len()];
         for (lists, is_mirror) in [(&side.neighbours, true), (&side.terminals_of, false)] {
             let first = if is_mirror { side.mirror_proxies().start } else { 0 };
@@ -208,7 +221,7 @@ fn slots_of(carry: &Carry, party: Party, members: &[Member]) -> Vec<Task> {
                 |i, entries| {
                     let master = Entry::new(members[i].number(), false);
                     for end in entries.filter_map(|entry| entry.number().checked_sub(first)) {
-                        let (peer, slot) = slot_of(carry.layout, party.side, is_mirror, end);
+                        let (peer, slot) = slot_of(carry.layout, which, is_mirror, end);
                         by_peer[peer].push((slot as u32, master));
                     }
                 },
@@ -227,6 +240,7 @@ fn slots_of(carry: &Carry, party: Party, members: &[Member]) -> Vec<Task> {
 
 /// All of a side's slots, in the plan's order.
 fn every_slot(carry: &Carry, side: usize) -> Vec<Task> {
+    let members = &carry.layout.sides[side].members;
     let mut tasks = Vec::new();
     for span in &carry.plan.spans[side] {
         for stretch in Stretch::all(carry.layout, side, span.peer) {
@@ -234,8 +248,10 @@ fn every_slot(carry: &Carry, side: usize) -> Vec<Task> {
             let first = stretch.end(stretch.slots.start);
             let slot = |end: usize| stretch.slots.start + end.saturating_sub(first).min(stretch.slots.len());
             let slots = slot(ends.start)..slot(ends.end);
-            let is_of_hub = stretch.has_mirrors && span.mirrors.partial;
-            if !slots.is_empty() && !is_of_hub {
+            // The first of a hub's spans takes all its members.
+            let is_repeat =
+                || span.mirrors.partial && span.mirrors.entries.start > members.span(ends.clone()).start;
+            if !(slots.is_empty() || stretch.has_mirrors && is_repeat()) {
                 tasks.push(Task::Every(span.peer, Stretch { slots, ..stretch }));
             }
         }
@@ -257,38 +273,48 @@ impl Traffic for Crossing<'_> {
     fn produce(&self, task: usize, (): &mut (), exchange: &Exchange) {
         let Carry { lanes, arrays, .. } = *self.carry;
         let task = &self.tasks[task];
-        let peer = task.peer();
-        let envelope = Envelope { peer, format: self.format, exchange };
-        arrays.with_scratch(|Scratch { chunk, letters, .. }| {
-            if let Task::Hubs(_) = task {
-                self.hubs[self.party.side].send(letters, envelope);
-            }
-            let mut take = |links: &[Link]| match self.format {
-                Some(_) => with_rows!(arrays.numbers, |rows| merge(rows, links, letters, envelope)),
-                None => merge_lanes(links, letters, envelope),
+        arrays.with_scratch(|Scratch { chunk, sums, letters, listed, .. }| {
+            let requested =
+                if let Task::Requested(request) = task { letters.slots_of(request) } else { Vec::new() };
+            let Some(Cargo { format, .. }) = self.cargo else {
+                let mut send = |slots: &[Member]| letters.send(exchange, task.peer(), slots, None);
+                listed.clear();
+                let mut take = |links: &[Link]| ask(links, listed, &mut send);
+                let work = self.scan(
+                    task,
+                    &requested,
+                    Scan::new(chunk, Far::Targets(&arrays.targets), lanes, &mut take),
+                );
+                (!listed.is_empty()).then(|| send(listed));
+                return work;
             };
-            let mut scan = Scan::new(chunk, self.party.masks, lanes, &mut take);
-            self.scan(task, &mut scan);
-            let work = scan.finish();
-            letters.send(envelope);
+            let mut send = |slots: &[Member], numbers: &[f64]| {
+                self.sent.fetch_add(if numbers.len() > slots.len() { numbers.len() } else { 0 }, Relaxed);
+                letters.send(exchange, task.peer(), slots, Some((numbers, format)));
+            };
+            let mut take = |links: &[Link]| sums.add(links, &arrays.senders, lanes, &mut send);
+            let work = self.scan(
+                task,
+                &requested,
+                Scan::new(chunk, Far::sending(&arrays.senders), lanes, &mut take),
+            );
+            sums.finish(&mut send);
             work
         });
     }
 
-    fn consume(&self, peer: usize, bytes: &[u8], (): &mut (), is_alone: bool) {
-        self.carry.arrays.with_scratch(|Scratch { chunk, held, letters }| {
-            let mut request =
-                Request { peer, slots: letters.read(bytes).expect("a batch is as it was written") };
-            if self.format.is_some() {
-                self.hubs[self.carry.targets.side].take_over(&mut request, Some(&letters.numbers));
-                return self.absorb(request, chunk, self.carry.push(&letters.numbers, held, is_alone));
+    fn consume(&self, peer: usize, bytes: &[u8], (): &mut (), _: bool) {
+        self.carry.arrays.with_scratch(|Scratch { letters, .. }| {
+            let mut letter = letters.read(peer, bytes).expect("a batch is as it was written");
+            // A node that has withheld its numbers knows that the step will not be taken.
+            if self.carry.lanes == 0 {
+                return 0;
             }
-            self.requests.lock().push(request);
+            match self.cargo.is_none_or(|cargo| self.hold(&mut letter, cargo).is_some()) {
+                true => self.arrived.lock().push(letter.request),
+                false => self.has_overflowed.store(true, Relaxed),
+            }
             0
         });
-    }
-
-    fn meanwhile(&self) -> bool {
-        self.local.add_for_a_while()
     }
 }

@@ -7,6 +7,7 @@
 use bytemuck::{Pod, Zeroable};
 
 use super::arrays::Lanes;
+use super::levels::Level;
 use super::narrowing::Kept;
 use super::round::Rounds;
 use super::tail::{Search, Stage, Tails};
@@ -69,7 +70,8 @@ impl Rounds {
         let (header, rest): (Option<(Stage, Lanes)>, _) = postcard::take_from_bytes(saved).ok()?;
         *saved = rest;
         let Some((stage, lanes)) = header else { return self.tails.is_none().then_some(()) };
-        let empty = |lane| Search { recounts: true, ..Search::new(lane, &[], &self.arrays) };
+        let empty = |lane| Search { recounts: true, ..Search::new(lane, &Level::default(), &self.arrays) };
+        let room = self.room_for_tails();
         let tails = self
             .tails
             .get_or_insert_with(|| Tails { stage, searches: ones(kept.lanes(lanes)).map(empty).collect() });
@@ -86,7 +88,7 @@ impl Rounds {
                 search.queue.extend((is_queued != 0).then_some((distance, position as u32)));
             }
             let size: usize = tails.searches.iter().map(|search| search.visits.size()).sum();
-            if tails.searches.len() > 1 && size > self.record.room_left() {
+            if tails.searches.len() > 1 && size > room {
                 tails.searches.truncate(1);
                 self.tails_at_once = 1;
             }
@@ -98,11 +100,11 @@ impl Rounds {
     pub async fn finish_restoring_tails(&mut self, engine: &mut Engine) -> Result<()> {
         self.tails.take_if(|tails| tails.searches.is_empty());
         let Some(Tails { stage, searches }) = &mut self.tails else { return Ok(()) };
-        let lacks_room = u8::from(self.tails_at_once < self.width);
+        let lacks_room = u8::from(self.tails_at_once < self.room.most_lanes());
         if engine.channel.reduce(&[Or(lacks_room)]).await?[0] != Or(0) {
             searches.truncate(1);
         }
-        self.tails_at_once = self.width;
+        self.tails_at_once = self.room.most_lanes();
         for search in searches {
             search.visits.refresh(&self.arrays.targets, search.lane);
             if *stage == Stage::Receipts {

@@ -5,12 +5,11 @@
 
 use std::convert::identity;
 use std::mem::take;
-use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_layout::{Entry, Layout, Lists, Piece, Side};
 
 use super::arrays::{Lanes, Link, Masks, Member, keep_busy};
-use super::sieve::{CHUNK, Sieve, Tag};
+use super::sieve::{CHUNK, Far, Sieve, Tag};
 use super::slots::Stretch;
 
 /// Picking a row out of a list costs about as much as sweeping past this many rows or entries.
@@ -22,8 +21,6 @@ const SAMPLED_ONE_IN: usize = 31;
 /// What a thread reuses from scan to scan.
 pub(super) struct Chunk {
     sieve: Sieve,
-    /// What the links call each row.
-    names: [u32; CHUNK],
     ends: [(u32, u32); CHUNK + 1],
     chosen: Vec<Member>,
     by_row: Vec<Member>,
@@ -34,7 +31,6 @@ impl Default for Chunk {
     fn default() -> Self {
         Self {
             sieve: Sieve::default(),
-            names: [0; _],
             ends: [(0, 0); _],
             chosen: Vec::new(),
             by_row: Vec::new(),
@@ -46,8 +42,7 @@ impl Default for Chunk {
 /// One thread's scan. It gives links to `take` in the order of their rows, and must be [finished](Self::finish).
 pub(super) struct Scan<'a> {
     chunk: &'a mut Chunk,
-    /// The lanes of the entries.
-    masks: &'a Masks,
+    far: Far<'a>,
     /// The lanes that take part.
     lanes: Lanes,
     take: &'a mut dyn FnMut(&[Link]),
@@ -65,13 +60,8 @@ struct Filled {
 }
 
 impl<'a> Scan<'a> {
-    pub fn new(
-        chunk: &'a mut Chunk,
-        masks: &'a Masks,
-        lanes: Lanes,
-        take: &'a mut dyn FnMut(&[Link]),
-    ) -> Self {
-        Self { chunk, masks, lanes, take, filled: Filled::default(), work: 0 }
+    pub fn new(chunk: &'a mut Chunk, far: Far<'a>, lanes: Lanes, take: &'a mut dyn FnMut(&[Link])) -> Self {
+        Self { chunk, far, lanes, take, filled: Filled::default(), work: 0 }
     }
 
     /// Reads the row of each member, which is its number plus `offset`, wrapping. Links call it by `name` of its
@@ -115,29 +105,17 @@ impl<'a> Scan<'a> {
                 self.rows(members, &slots[positions.clone()], stretch.offset, |i| name(positions.start + i));
                 continue;
             }
-            for position in positions {
+            self.pairs(positions.map(|position| {
                 let slot = slots[position];
-                let master = terminals.get(stretch.end(slot.number()));
-                self.pair(Member { number: name(position), ..slot }, master);
-            }
+                (Member { number: name(position), ..slot }, terminals.get(stretch.end(slot.number())))
+            }));
         }
     }
 
-    /// Reads those rows of a piece whose mask has any lane that takes part. They may have been `listed` already.
-    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks, listed: Option<&[Member]>) {
-        let all = masks.all();
+    /// Reads those rows of a piece whose mask has any lane that takes part.
+    pub fn piece(&mut self, lists: &Lists, piece: &Piece, masks: &Masks) {
         let lanes = self.lanes;
-        let member = |row: usize| Member::new(row, all[row].load(Relaxed) & lanes);
-        let read = |scan: &mut Self, chosen: &[Member]| {
-            if chosen.len() == piece.rows.len() || is_dense(chosen.len(), piece) {
-                scan.sweep(lists, piece, member);
-            } else {
-                scan.rows(lists, chosen, 0, |i| chosen[i].number);
-            }
-        };
-        if let Some(listed) = listed {
-            return read(self, listed);
-        }
+        let member = |row: usize| Member::new(row, masks.get(row) & lanes);
         self.work += piece.rows.len();
         let sampled =
             piece.rows.clone().step_by(SAMPLED_ONE_IN).filter(|&row| member(row).lanes != 0).count();
@@ -146,7 +124,7 @@ impl<'a> Scan<'a> {
         }
         let mut chosen = take(&mut self.chunk.chosen);
         keep_busy(piece.rows.clone().map(member), &mut chosen);
-        read(self, &chosen);
+        self.rows(lists, &chosen, 0, |i| chosen[i].number);
         self.chunk.chosen = chosen;
     }
 
@@ -158,18 +136,31 @@ impl<'a> Scan<'a> {
             let mut filled = Filled::default();
             for position in 0..rows {
                 let (row, end) = self.chunk.ends[position];
-                self.chunk.add_row(&mut filled, member(row as usize), end as usize);
+                self.chunk.add_row(&mut filled, member(row as usize), self.lanes, end as usize);
             }
             self.filled = filled;
             self.sift();
         }
     }
 
-    /// Reads a row that has one entry.
+    /// Reads rows that have one entry each.
     #[inline]
-    pub fn pair(&mut self, row: Member, entry: Entry) {
-        self.chunk.sieve.entries[self.filled.entries] = entry;
-        self.end_row(row, 1);
+    pub fn pairs(&mut self, mut pairs: impl Iterator<Item = (Member, Entry)>) {
+        loop {
+            // These stay in registers, which fields would not.
+            let mut filled = self.filled;
+            let lanes = self.lanes;
+            let chunk = &mut *self.chunk;
+            for (position, (row, entry)) in (filled.entries..CHUNK).zip(&mut pairs) {
+                chunk.sieve.entries[position] = entry;
+                chunk.add_row(&mut filled, row, lanes, position + 1);
+            }
+            self.filled = filled;
+            if filled.entries < CHUNK {
+                return;
+            }
+            self.sift();
+        }
     }
 
     /// Hands on the last links, and says how many rows and entries it looked at.
@@ -183,7 +174,7 @@ impl<'a> Scan<'a> {
     #[inline]
     fn end_row(&mut self, row: Member, len: usize) {
         let end = self.filled.entries + len;
-        self.chunk.add_row(&mut self.filled, row, end);
+        self.chunk.add_row(&mut self.filled, row, self.lanes, end);
         if end == CHUNK {
             self.sift();
         }
@@ -197,13 +188,8 @@ impl<'a> Scan<'a> {
         if let Some(step) = self.chunk.sieve.steps.get_mut(entries) {
             *step = last_tag.wrapping_neg();
         }
-        let Chunk { sieve, names, links, .. } = &mut *self.chunk;
-        let (masters, tags) = sieve.sift(entries, self.lanes, self.masks);
-        links.extend(masters.iter().zip(tags).map(|(&master, &tag)| Link {
-            row: names[(tag >> Lanes::BITS) as usize % CHUNK],
-            master,
-            lanes: tag as Lanes,
-        }));
+        let Chunk { sieve, links, .. } = &mut *self.chunk;
+        sieve.sift(entries, self.far, links);
         self.work += entries;
         if links.len() >= CHUNK {
             self.hand_on();
@@ -226,10 +212,11 @@ fn is_dense(chosen: usize, piece: &Piece) -> bool {
 impl Chunk {
     /// Adds a row that has the entries from the last row's up to `end`, and at least one.
     #[inline(always)]
-    fn add_row(&mut self, filled: &mut Filled, row: Member, end: usize) {
-        let tag = (filled.rows as Tag) << Lanes::BITS | Tag::from(row.lanes);
+    fn add_row(&mut self, filled: &mut Filled, row: Member, lanes: Lanes, end: usize) {
+        let row = Member { lanes: row.lanes & lanes, ..row };
+        let tag = 2 * filled.rows as Tag + Tag::from(row.lanes != 0);
         self.sieve.steps[filled.entries % CHUNK] = tag.wrapping_sub(filled.last_tag);
-        self.names[filled.rows % CHUNK] = row.number;
+        self.sieve.rows[filled.rows % CHUNK] = row;
         *filled = Filled { entries: end, rows: filled.rows + 1, last_tag: tag };
     }
 }

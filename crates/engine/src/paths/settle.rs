@@ -1,110 +1,96 @@
-//! The backward pass's work on the vertices of one level, before their sums are made and after.
+//! The backward pass's work on a level's members once their sums are complete: each count of paths is replaced by what its vertex
+//! passes back, and the vertex's own dependency goes to its job.
 //!
-//! A vertex has one number a lane. So its count of paths is set aside while its sum takes that place, and the two are
-//! then replaced by what it passes back.
+//! Most pairs of vertex and lane get no sum, since all paths end there. So the sums are first put in line with the counts, and the
+//! equation is then applied to a whole segment in one loop.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use phantom_runtime::Workers;
-
 use super::Dependency;
-use super::arrays::{Lanes, MOST_SOURCES, Member};
-use super::formats::{Aside, set_aside, take_back};
-use super::levels::Levels;
-use super::numbers::{Rows, with_rows};
-use super::sums::look_ahead;
-use super::workspace::Arrays;
-use crate::channel::WORTH_FORKING;
+use super::arrays::{Lanes, MOST_SOURCES, Member, position_among};
+use super::levels::{Numbers, Segment};
 use crate::lanes::ones;
 
-/// The members that are worth a thread. Each has several numbers.
-const PART: usize = WORTH_FORKING / 4;
+/// For each lane, the sums of its job, or nothing if that job is not owed this level's dependencies.
+pub(super) type Totals<'a> = [&'a [AtomicU64]; MOST_SOURCES];
 
-/// Some lanes of the level below the top one, while their sums are being made.
-pub(super) struct Unsettled {
+/// One thread's way through some segments that no other thread is using. It must be [finished](Self::finish).
+pub(super) struct Settling<'a, I, F> {
+    segments: I,
+    /// The lanes that are settled. The others keep their numbers.
     lanes: Lanes,
-    /// How many counts each part of the level has set aside.
-    sizes: Vec<usize>,
+    totals: &'a Totals<'a>,
+    equation: &'a F,
+    /// These are of the present segment. A sum is negative if its lane is not to be settled.
+    members: Vec<Member>,
+    numbers: Option<Numbers>,
+    sums: Vec<f64>,
+    /// How many of its members have been passed, and how many numbers they have.
+    passed: usize,
+    passed_numbers: usize,
 }
 
-impl Unsettled {
-    /// Makes the level's members the targets, with sums of zero.
-    pub fn new(levels: &mut Levels, lanes: Lanes, arrays: &Arrays, workers: &Workers) -> Self {
-        let sizes = workers.map(levels.below_top().chunks(PART), |members| {
-            members.iter().for_each(|member| arrays.targets.set(member.number(), member.lanes));
-            members.iter().map(|member| (member.lanes & lanes).count_ones() as usize).sum()
-        });
-        let this = Self { lanes, sizes };
-        workers.map(this.parts(levels, workers), |(members, counts)| {
-            with_rows!(arrays.numbers, |rows| this.visit(rows, members, counts, |_, _, paths, count| {
-                *count = set_aside(paths);
-                0.0
-            }));
-        });
-        this
+impl<'a, I: Iterator<Item = Segment<'a>>, F: Fn(f64, f64) -> Dependency> Settling<'a, I, F> {
+    pub fn new(segments: I, lanes: Lanes, totals: &'a Totals<'a>, equation: &'a F) -> Self {
+        let (members, sums) = Default::default();
+        Self { segments, lanes, totals, equation, members, numbers: None, sums, passed: 0, passed_numbers: 0 }
     }
 
-    /// Applies the equation to each lane of each member. `totals` has the sums of each lane's job, or nothing for a
-    /// lane whose job has this level's dependencies already.
-    pub fn settle(
-        self,
-        levels: &mut Levels,
-        arrays: &Arrays,
-        totals: &[&[AtomicU64]; MOST_SOURCES],
-        equation: &(impl Fn(f64, f64) -> Dependency + Sync),
-        workers: &Workers,
-    ) {
-        workers.map(self.parts(levels, workers), |(members, counts)| {
-            with_rows!(arrays.numbers, |rows| self.visit(
-                rows,
-                members,
-                counts,
-                |master, lane, sum, count| {
-                    let Dependency { own, passed_back } = equation(take_back(*count), sum);
-                    totals[lane].get(master).inspect(|total| add(total, own));
-                    passed_back
-                }
-            ));
-        });
-    }
-
-    /// The level in parts that are worth a thread each, with the places of their counts.
-    fn parts<'a>(
-        &self,
-        levels: &'a mut Levels,
-        workers: &Workers,
-    ) -> impl Iterator<Item = (&'a [Member], &'a mut [Aside])> {
-        let (level, mut free) = levels.below_top_with_room(self.sizes.iter().sum(), workers);
-        let counts =
-            self.sizes.iter().map(move |&size| free.split_off_mut(..size).expect("they were counted"));
-        level.chunks(PART).zip(counts)
-    }
-
-    /// Replaces each number of some members by what `update` makes of its master, its lane, itself and its count.
+    /// Takes the sums of some of the members, in ascending order.
     #[inline(never)]
-    fn visit<const W: usize>(
-        &self,
-        rows: Rows<W>,
-        members: &[Member],
-        counts: &mut [Aside],
-        update: impl Fn(usize, usize, f64, &mut Aside) -> f64,
-    ) {
-        let lanes = self.lanes;
-        let mut counts = counts.iter_mut();
-        look_ahead(
-            members,
-            #[inline(always)]
-            |member| rows.prefetch_lanes(member.number(), member.lanes),
-            #[inline(always)]
-            |member| {
-                let cells = rows.cells(member.number());
-                for (lane, count) in ones(member.lanes & lanes).zip(&mut counts) {
-                    let cell = &cells[lane % W];
-                    let number = update(member.number(), lane % W, f64::from_bits(cell.load(Relaxed)), count);
-                    cell.store(number.to_bits(), Relaxed);
-                }
-            },
-        );
+    pub fn take(&mut self, rows: &[Member], sums: &[f64]) {
+        let mut sums = sums.iter();
+        for row in rows {
+            while self.members.last().is_none_or(|last| last.number < row.number) {
+                assert!(self.next_segment(), "only members of the level have sums");
+            }
+            while self.members[self.passed].number < row.number {
+                self.passed_numbers += self.members[self.passed].count();
+                self.passed += 1;
+            }
+            let member = self.members[self.passed];
+            assert!(member.number == row.number && row.lanes & !member.lanes == 0, "a sum has a count");
+            let counts = self.numbers.expect("a segment is open").skip(self.passed_numbers);
+            let places = &mut self.sums[self.passed_numbers..];
+            for (lane, &sum) in ones(row.lanes).zip(&mut sums) {
+                let position = position_among(member.lanes, lane);
+                places[position] = sum;
+                // SAFETY: the member has that lane, and the segment is this thread's.
+                let own = (self.equation)(unsafe { counts.get(position) }, sum).own;
+                self.totals[lane].get(row.number()).inspect(|total| add(total, own));
+            }
+        }
+    }
+
+    pub fn finish(mut self) {
+        while self.next_segment() {}
+    }
+
+    /// Settles the present segment, and says whether there is another.
+    #[inline(never)]
+    fn next_segment(&mut self) -> bool {
+        if let Some(numbers) = self.numbers.take() {
+            let settle =
+                |count, sum: f64| if sum < 0.0 { count } else { (self.equation)(count, sum).passed_back };
+            // SAFETY: it has a number for each sum, and is this thread's.
+            unsafe { numbers.update(&self.sums, settle) };
+        }
+        let Some(segment) = self.segments.find(|segment| segment.lanes() & self.lanes != 0) else {
+            return false;
+        };
+        self.members.clear();
+        self.members.extend(segment.members());
+        self.sums.clear();
+        if segment.lanes() & !self.lanes == 0 {
+            self.sums.resize(self.members.iter().map(|member| member.count()).sum(), 0.0);
+        } else {
+            let lanes = self.members.iter().flat_map(|member| ones(member.lanes));
+            self.sums.extend(lanes.map(|lane| (self.lanes >> lane & 1) as f64 - 1.0));
+        }
+        self.numbers = Some(segment.numbers());
+        self.passed = 0;
+        self.passed_numbers = 0;
+        true
     }
 }
 

@@ -8,13 +8,7 @@ use std::ops::Range;
 use phantom_layout::Layout;
 
 use super::arrays::Member;
-
-/// Message slots in ascending order, each with the lanes that a peer wants on it. A slot that was named twice would
-/// be answered twice, so no exchange sends down one more than once.
-pub(super) struct Request {
-    pub peer: usize,
-    pub slots: Vec<Member>,
-}
+use super::senders::Senders;
 
 /// Consecutive message slots that all end the same way on this node.
 pub(super) struct Stretch {
@@ -50,6 +44,18 @@ impl Stretch {
         let position = |bound: usize| items.partition_point(|item| slot(item) < bound);
         position(self.slots.start)..position(self.slots.end)
     }
+}
+
+/// The numbers as [senders](super::senders) of some ascending slots with a peer, which end on one side.
+pub(super) fn sender_numbers(layout: &Layout, side: usize, peer: usize, slots: &[Member]) -> Vec<u32> {
+    let firsts = Senders::firsts(layout, side);
+    let mut numbers = Vec::with_capacity(slots.len());
+    for stretch in Stretch::all(layout, side, peer) {
+        let first = firsts[usize::from(!stretch.has_mirrors)];
+        let slots = &slots[stretch.positions(slots, |slot| slot.number())];
+        numbers.extend(slots.iter().map(|slot| (first + stretch.end(slot.number())) as u32));
+    }
+    numbers
 }
 
 /// The peer and the slot of one of a side's mirrors or terminals.

@@ -18,8 +18,9 @@ use phantom_layout::{Cursor, Layout, Lists};
 use serde::{Deserialize, Serialize};
 
 use super::Dependency;
-use super::arrays::{Lanes, Member};
+use super::arrays::Lanes;
 use super::course::{IN, OUT, WIDEST_TAIL};
+use super::levels::Level;
 use super::visits::{FRONTIER, Visit, Visits};
 use super::workspace::Arrays;
 use crate::cells::AHEAD;
@@ -90,12 +91,13 @@ struct Sender {
 }
 
 impl Search {
-    pub fn new(lane: usize, frontier: &[Member], arrays: &Arrays) -> Self {
-        let mut visits = Visits::new(arrays.targets.all().len());
-        for member in frontier.iter().filter(|member| member.lanes >> lane & 1 == 1) {
-            let position = visits.insert(member.number(), &arrays.targets, lane);
+    pub fn new(lane: usize, frontier: &Level, arrays: &Arrays) -> Self {
+        let mut visits = Visits::new(arrays.targets.masters());
+        for (master, count) in frontier.in_lane(lane) {
+            let position = visits.insert(master, &arrays.targets, lane);
             visits[position].distance = FRONTIER;
-            visits[position].paths = arrays.numbers.get(member.number(), lane);
+            // SAFETY: the lane's number is there, and none is being written.
+            visits[position].paths = unsafe { count.get(0) };
         }
         let mut search = Self { lane, visits, queue: VecDeque::new(), arrived: Vec::new(), recounts: false };
         search.begin(Stage::Distances);

@@ -5,6 +5,7 @@ use phantom_runtime::Workers;
 use super::Dependency;
 use super::arrays::Lanes;
 use super::course::{Phase, Survey};
+use super::levels::Level;
 use super::round::Rounds;
 use super::settle::add;
 use super::tail::{Search, Stage, Tails, two_to};
@@ -33,12 +34,15 @@ impl Rounds {
         let Tails { stage, mut searches } =
             self.tails.take().unwrap_or_else(|| self.start_tails(lanes, &context.workers));
         searches.retain(|search| search.is_in(lanes));
+        if searches.iter().map(|search| search.visits.size()).sum::<usize>() > self.room.record() / 2 {
+            self.arrays.senders.release();
+        }
         // The record takes the room that tails leave, and gives it up when they need it.
-        if searches.iter().any(|search| search.visits.size() * searches.len() > self.record.room_left()) {
+        if searches.iter().any(|search| search.visits.size() * searches.len() > self.room_for_tails()) {
             self.record.restart(self.course.steps.len());
         }
-        let room = self.record.room_left() / searches.len().max(1);
-        let is_last_of_room = self.record.is_empty();
+        let room = self.room_for_tails() / searches.len().max(1);
+        let is_last_of_room = self.record.size() == 0;
         let run = |search: &mut Search| {
             let (letters, is_wide) = search.run(stage, layout, &self.arrays, room, equation);
             let is_busy = !search.queue.is_empty() || (stage != Stage::Receipts && !letters.is_empty());
@@ -52,8 +56,12 @@ impl Rounds {
         };
         let (letters, surveys): (_, Vec<_>) = context.workers.map(&mut searches, run).into_iter().unzip();
         let post = Post::new(letters);
-        let tally = engine.tally(surveys.into_iter().fold(Survey::NOTHING, Survey::merge));
+        let own = Survey { has_overflowed: self.has_overflowed.into(), ..Survey::NOTHING };
+        let tally = engine.tally(surveys.into_iter().fold(own, Survey::merge));
         let total = engine.channel.exchange(&post, &[tally]).await?[0];
+        if total.value.has_overflowed != 0 {
+            return Ok(total);
+        }
         searches.iter_mut().zip(post.into_arrived()).for_each(|(search, arrived)| search.arrived = arrived);
 
         let Survey { busy, too_wide, lacks_room, .. } = total.value;
@@ -97,9 +105,18 @@ impl Rounds {
         Ok(total)
     }
 
+    /// The bytes that the record has left them.
+    pub fn room_for_tails(&self) -> usize {
+        self.room.tails(self.held_bytes()).saturating_sub(self.record.size())
+    }
+
+    fn frontier_of(&self, lane: usize) -> &Level {
+        &self.levels.all[self.course.last_levels(self.course.steps.len(), 1 << lane)[0].0]
+    }
+
     fn start_tails(&mut self, lanes: Lanes, workers: &Workers) -> Tails {
-        self.levels.select(lanes, &self.arrays.senders, workers);
-        let search = |lane| Search::new(lane, self.levels.top(), &self.arrays);
+        self.levels.store.shrink();
+        let search = |lane| Search::new(lane, self.frontier_of(lane), &self.arrays);
         Tails { stage: Stage::Distances, searches: workers.map(ones(lanes).take(self.tails_at_once), search) }
     }
 
@@ -115,14 +132,16 @@ impl Rounds {
             for (visit, position) in visits.iter().zip(part * WORTH_FORKING..).filter(|it| it.0.is_reached())
             {
                 let master = search.visits.master_at(position);
-                let Dependency { own, passed_back } = equation(visit.paths, visit.sum);
                 if self.course.is_owed(search.lane, (visit.distance - FRONTIER).into()) {
-                    add(&totals[master], own);
-                }
-                if visit.distance == FRONTIER {
-                    self.arrays.numbers.set(master, search.lane, passed_back * two_to(-visit.exponent));
+                    add(&totals[master], equation(visit.paths, visit.sum).own);
                 }
             }
         });
+        for (master, number) in self.frontier_of(search.lane).in_lane(search.lane) {
+            let visit =
+                search.visits[search.visits.position_of(master).expect("the frontier is in the tail")];
+            // SAFETY: the lane's number is there, and no other thread is at work.
+            unsafe { number.set(0, equation(visit.paths, visit.sum).passed_back * two_to(-visit.exponent)) };
+        }
     }
 }

@@ -34,7 +34,7 @@ pub(super) struct Visit {
 
 impl Visit {
     fn blank(master: usize, unseen: &Masks, lane: usize) -> Self {
-        let is_unseen = master < unseen.all().len() && unseen.get(master) >> lane & 1 == 1;
+        let is_unseen = master < unseen.masters() && unseen.get(master) >> lane & 1 == 1;
         Self { distance: if is_unseen { UNREACHED } else { OUTSIDE }, ..Self::default() }
     }
 

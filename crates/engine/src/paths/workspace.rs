@@ -3,50 +3,45 @@
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_runtime::Workers;
 
-use super::arrays::{Link, Masks};
+use super::arrays::{Link, Masks, Member};
 use super::letters::Letters;
-use super::numbers::Numbers;
+use super::pushed::Pair;
 use super::scan::Chunk;
-use crate::bits::Bits;
+use super::senders::Senders;
+use super::sums::Sums;
+use crate::vertex::Context;
 
-/// How many links a thread can hold for a stripe. From half of that on, it adds them if the lock is free.
-pub(super) const HELD: usize = 1024;
-
-/// What each vertex holds during a round.
+/// What each vertex and message slot holds during a round.
 pub(super) struct Arrays {
-    /// σ until the backward pass comes to the vertex, and then what it passes back.
-    pub numbers: Numbers,
-    pub senders: Masks,
+    /// It is empty between steps.
+    pub senders: Senders,
+    /// Going forward, the lanes in which each master is unseen. Going back they are empty, but while a step looks for its targets.
     pub targets: Masks,
-    /// The lanes in which the forward pass has reached a target in this level. The first term replaces the old number.
-    pub reached: Masks,
-    /// The targets that have any such lane.
-    pub any_reached: Bits,
     /// How many rows and entries the pass has looked at.
     pub work: AtomicUsize,
-    pub stripes: Vec<Stripe>,
     idle: Mutex<Vec<Scratch>>,
 }
 
 /// What one thread works in. It is kept, since making it would cost more than a thin level does.
+#[derive(Default)]
 pub(super) struct Scratch {
     pub chunk: Box<Chunk>,
-    pub held: Vec<Held>,
+    pub sums: Box<Sums>,
     pub letters: Letters,
+    pub listed: Vec<Member>,
+    pub links: [Vec<Link>; 2],
+    pub pairs: Vec<Pair>,
+    pub spare_pairs: Vec<Pair>,
 }
 
 impl Arrays {
-    pub fn new(masters: usize, width: usize, workers: &Workers) -> Self {
+    /// Those for rounds of at most so many lanes.
+    pub fn new(context: &Context, lanes: usize) -> Self {
         Self {
-            numbers: Numbers::new(masters, width),
-            senders: Masks::new(masters, workers),
-            targets: Masks::new(masters, workers),
-            reached: Masks::new(masters, workers),
-            any_reached: Bits::with_workers(masters, workers),
+            senders: Senders::new(&context.layout, lanes, &context.workers),
+            targets: Masks::new(context.masters(), lanes, &context.workers),
             work: AtomicUsize::new(0),
-            stripes: Stripe::all(workers.threads()),
             idle: Mutex::default(),
         }
     }
@@ -54,29 +49,8 @@ impl Arrays {
     /// Lends a scratch to `work`, which says how much it looked at.
     pub fn with_scratch(&self, work: impl FnOnce(&mut Scratch) -> usize) {
         let idle = self.idle.lock().pop();
-        let mut scratch = idle.unwrap_or_else(|| Scratch {
-            chunk: Box::default(),
-            held: Vec::new(),
-            letters: Letters::new(self.numbers.width()),
-        });
+        let mut scratch = idle.unwrap_or_default();
         self.work.fetch_add(work(&mut scratch), Relaxed);
         self.idle.lock().push(scratch);
     }
-}
-
-/// The lock on some of the targets, to which [sums](super::sums) are added.
-#[derive(Default)]
-#[repr(align(64))]
-pub(super) struct Stripe(pub Mutex<()>);
-
-impl Stripe {
-    fn all(threads: usize) -> Vec<Self> {
-        (0..(2 * threads - 1).next_power_of_two().min(64)).map(|_| Self::default()).collect()
-    }
-}
-
-/// One thread's links for one stripe.
-pub(super) struct Held {
-    pub len: usize,
-    pub links: [Link; HELD],
 }

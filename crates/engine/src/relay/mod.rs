@@ -21,10 +21,12 @@ use crate::bits::ones;
 use crate::channel::{Channel, Silence};
 use crate::direction::Direction;
 use crate::edge::{Edge, EdgeInput};
+use crate::edge_values::Timeline;
 use crate::error::Result;
 use crate::footprint::{Cost, Needs};
 use crate::graph::Graph;
 use crate::merge::{Max, Merge, Sum};
+use crate::shard::Shard;
 use crate::state::Vertices;
 use crate::vertex::{Context, Vertex};
 
@@ -125,9 +127,24 @@ impl Relay<'_> {
         piles: &Piles<S>,
         send: impl Fn(Vertex, &[S], &mut Courier<T>) + Sync,
     ) -> Result<Piles<T>> {
+        self.pass_on_along(None, piles, send).await
+    }
+
+    /// The same for vertices that will read their rows in a timeline, which are loaded ahead.
+    pub async fn pass_on_along<S: Pod + Sync, T: Pod + Send + Sync>(
+        &mut self,
+        timeline: Option<&Timeline>,
+        piles: &Piles<S>,
+        send: impl Fn(Vertex, &[S], &mut Courier<T>) + Sync,
+    ) -> Result<Piles<T>> {
+        const AHEAD: usize = 6;
         let context = self.context;
         let of_bucket = |bucket: usize, courier: &mut Courier<T>| {
+            let mut later = piles.in_bucket(context, bucket).skip(AHEAD);
             for (master, pile) in piles.in_bucket(context, bucket) {
+                if let Some((timeline, (later, _))) = timeline.and_then(|it| Some((it, later.next()?))) {
+                    timeline.prefetch(context, later);
+                }
                 // SAFETY: the engine is borrowed, and each bucket's vertices go to one thread.
                 send(unsafe { Vertex::lend(context, master) }, pile, courier);
             }
@@ -148,8 +165,14 @@ impl Relay<'_> {
         let has_side = [0, 1].map(|side| direction.flows().iter().any(|flow| flow.side == side));
         let of_shard = |local_shard: usize, courier: &mut Courier<T>| {
             let master = |index| context.layout.numbering.master(local_shard, index);
-            let is_wanted = |index, side: usize, number| {
-                has_side[side] & values.has(number) & set.bits.contains(master(index))
+            let shard = Shard {
+                context,
+                position: local_shard,
+                len: context.layout.numbering.shard_size(local_shard),
+            };
+            let members = shard.bitmap(&set.bits);
+            let is_wanted = |index: usize, side: usize, number| {
+                has_side[side] & values.has(number) & (members[index / 64] >> (index % 64) & 1 == 1)
             };
             order.for_wanted_ends(local_shard, is_wanted, |index, _, far, number| {
                 // SAFETY: the engine is borrowed, and each shard's vertices go to one thread.

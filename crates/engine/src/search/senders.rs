@@ -101,8 +101,10 @@ impl<'a> Senders<'a> {
         let first = terminals.start;
         with_masks!(self, |masks| {
             all.for_each(terminals.clone(), |terminal, master| {
-                square[(terminal - first) % 64] = masks.load(master.number())
-            })
+                masks.prefetch(master.number());
+                square[(terminal - first) % 64] = master.number() as u64;
+            });
+            square[..terminals.len()].iter_mut().for_each(|master| *master = masks.load(*master as usize));
         });
         if let Some(edges) = &self.room.edges {
             let edges = edges.terminals(side).skipping(self.lanes[0].place);

@@ -91,7 +91,7 @@ pub(super) fn first_tag(level: &Level) -> usize {
 
 /// Takes in a batch. A signal puts its read copy in its lane's frontier, or else reaches its master.
 pub(super) fn absorb(level: &Level, from: usize, batch: &Batch<u64>) {
-    let mut arrivals = Arrivals { level, waiting: [(0, 0); _], len: 0 };
+    let mut arrivals = Arrivals { level, waiting: [(0, 0); _], len: 0, single: [(0, 0); _], singles: 0 };
     let layout = &*level.context.layout;
     let lanes = level.lanes;
     let tag = batch.tag - first_tag(level);
@@ -124,7 +124,7 @@ pub(super) fn absorb(level: &Level, from: usize, batch: &Batch<u64>) {
         if signals.clone().map(|(_, bits)| bits.count_ones()).sum::<u32>() <= WORTH_TRANSPOSING {
             for (lane, bits) in signals {
                 for master in ones(first_terminal, bits).map(|terminal| terminals.get(terminal).number()) {
-                    lanes[lane].reach(master / 64 * 64, 1 << (master % 64));
+                    arrivals.add_single(lane, master);
                 }
             }
             continue;
@@ -135,6 +135,7 @@ pub(super) fn absorb(level: &Level, from: usize, batch: &Batch<u64>) {
         arrivals.add(terminals, first_terminal..first_terminal + (marks.end - first).min(64), &masks);
     }
     arrivals.flush();
+    arrivals.flush_singles();
 }
 
 /// Masters with the lanes that have signalled them, on their way into the inbox. An atomic operation waits for its cache
@@ -143,6 +144,9 @@ struct Arrivals<'a> {
     level: &'a Level<'a>,
     waiting: [(u32, u64); 256],
     len: usize,
+    /// Masters with one lane each, which go straight into that.
+    single: [(u32, u32); 64],
+    singles: usize,
 }
 
 impl<'a> Arrivals<'a> {
@@ -164,6 +168,24 @@ impl<'a> Arrivals<'a> {
         self.len = len;
         if self.len + 64 > self.waiting.len() {
             self.flush();
+        }
+    }
+
+    #[inline]
+    fn add_single(&mut self, lane: usize, master: usize) {
+        let of_lane = &self.level.lanes[lane];
+        prefetch(of_lane.open.as_words(), master / 64);
+        prefetch(of_lane.reached().as_words(), master / 64);
+        self.single[self.singles] = (master as u32, lane as u32);
+        self.singles += 1;
+        if self.singles == self.single.len() {
+            self.flush_singles();
+        }
+    }
+
+    fn flush_singles(&mut self) {
+        for &(master, lane) in &self.single[..std::mem::take(&mut self.singles)] {
+            self.level.lanes[lane as usize].reach(master as usize / 64 * 64, 1 << (master % 64));
         }
     }
 

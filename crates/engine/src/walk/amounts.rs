@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 use bytemuck::Pod;
-use parking_lot::Mutex;
 
-use super::MOST_LANES;
 use super::blocks::Values;
+use super::code::Format;
+use super::saved::Saved;
 use crate::cells::Cells;
 use crate::checkpoint::Persist;
 use crate::engine::Engine;
-use crate::shard::{Shard, take};
+use crate::shard::Shard;
 use crate::vertex::Context;
 
 /// One of the two rows that each master has. A step reads one half and writes the other.
@@ -29,25 +29,23 @@ impl Half {
 pub(super) struct Amounts {
     cells: Cells<u32>,
     masters: usize,
-    /// The job of each lane that is in use.
-    jobs: Vec<u8>,
+    pub saved: Saved,
+    pub format: Format,
     pub width: usize,
     /// The words of a row.
     pub words: usize,
     /// Whether message slots keep their last values.
     pub remembers: bool,
     is_in_first_half: AtomicBool,
-    /// For each lane, the amount on those masters here that have no out-edge.
-    pub dangling: Mutex<[f64; MOST_LANES]>,
     /// The memory of all else that the walk holds and checkpoints do not.
     pub derived_bytes: AtomicUsize,
 }
 
 impl Amounts {
-    /// All zeros, with a lane for each of some jobs.
-    pub fn new(context: &Context, jobs: &[usize], words_a_lane: usize, remembers: bool) -> Self {
-        let width = jobs.len().next_power_of_two();
-        let words = width * words_a_lane;
+    /// All zeros, with a lane for each of the subgraphs.
+    pub fn new(context: &Context, saved: Saved, format: Format, remembers: bool) -> Self {
+        let width = saved.subgraphs.len().next_power_of_two();
+        let words = width * format.words();
         let layout = &context.layout;
         let masters = context.masters();
         let terminals = layout.sides.iter().map(|side| side.terminal_count()).max().unwrap_or(0);
@@ -56,12 +54,12 @@ impl Amounts {
         Self {
             cells: Cells::pooled(len, len, &context.workers, &context.pool),
             masters,
-            jobs: jobs.iter().map(|&job| job as u8).collect(),
+            saved,
+            format,
             width,
             words,
             remembers,
             is_in_first_half: AtomicBool::new(false),
-            dangling: Mutex::default(),
             derived_bytes: AtomicUsize::new(0),
         }
     }
@@ -125,52 +123,43 @@ impl Amounts {
         });
     }
 
-    /// The words of the present half that are a shard's.
-    fn words_of<'a>(&'a self, shard: Shard<'a>) -> impl Iterator<Item = Range<usize>> {
-        let first = self.rows_of(self.half()).start;
-        shard
-            .masters()
-            .map(move |masters| (first + masters.start) * self.words..(first + masters.end) * self.words)
+    /// The words of a master's present share in a lane.
+    ///
+    /// # Safety
+    /// As for [`Cells::share`].
+    #[inline(always)]
+    unsafe fn share<const WORDS: usize>(&self, master: usize, lane: usize) -> &Cell<[u32; WORDS]> {
+        // SAFETY: by the caller's promise.
+        unsafe { &self.rows()[(self.rows_of(self.half()).start + master) * self.width + lane] }
     }
 }
 
-/// The first of a node's shards saves the node's dangling amounts, so that they add up to the same on any layout. Each
-/// says whose lanes it has, and a walk may restore only some of them.
 impl Persist for Amounts {
     fn size(&self) -> usize {
         self.cells.len() * size_of::<u32>() + self.derived_bytes.load(Relaxed)
     }
 
     fn save(&self, shard: Shard, out: &mut Vec<u8>) {
-        out.push(self.jobs.len() as u8);
-        out.extend(&self.jobs);
-        let dangling = if shard.position == 0 { *self.dangling.lock() } else { [0.0; _] };
-        out.extend_from_slice(bytemuck::bytes_of(&dangling));
         // SAFETY: the shard's vertices are lent to this thread.
-        let cells = unsafe { self.cells.share() };
-        for words in self.words_of(shard) {
-            out.extend(cells[words].iter().flat_map(|word| word.get().to_ne_bytes()));
+        unsafe {
+            match self.format.words() {
+                1 => self.saved.save::<1>(shard, out, |master, lane| self.share(master, lane).get()),
+                _ => self.saved.save::<2>(shard, out, |master, lane| self.share(master, lane).get()),
+            }
         }
     }
 
-    fn restore(&self, shard: Shard, saved: &mut &[u8]) -> Option<()> {
-        let count = take::<u8>(saved).map(usize::from).filter(|&count| count <= MOST_LANES)?;
-        let saved_jobs = saved.split_off(..count)?;
-        let lanes = self.jobs.iter().map(|job| saved_jobs.iter().position(|other| other == job));
-        let lanes: Vec<usize> = lanes.collect::<Option<_>>()?;
-        let dangling: [f64; MOST_LANES] = take(saved)?;
-        self.dangling.lock().iter_mut().zip(&lanes).for_each(|(total, &lane)| *total += dangling[lane]);
-
-        let words_a_lane = self.words / self.width;
-        let kept =
-            Vec::from_iter(lanes.iter().flat_map(|lane| lane * words_a_lane..(lane + 1) * words_a_lane));
-        let row_bytes = count.next_power_of_two() * words_a_lane * size_of::<u32>();
+    fn restore(&self, shard: Shard, bytes: &mut &[u8]) -> Option<()> {
         // SAFETY: as in `save`.
-        let cells = unsafe { self.cells.share() };
-        for row in self.words_of(shard).flat_map(|words| cells[words].chunks(self.words)) {
-            let (saved_row, _) = saved.split_off(..row_bytes)?.as_chunks();
-            row.iter().zip(&kept).for_each(|(cell, &word)| cell.set(u32::from_ne_bytes(saved_row[word])));
+        unsafe {
+            match self.format.words() {
+                1 => {
+                    self.saved.restore::<1>(shard, bytes, |master, lane, it| self.share(master, lane).set(it))
+                }
+                _ => {
+                    self.saved.restore::<2>(shard, bytes, |master, lane, it| self.share(master, lane).set(it))
+                }
+            }
         }
-        Some(())
     }
 }

@@ -7,7 +7,8 @@
 use std::cell::Cell;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use phantom_format::groups::GROUP;
@@ -15,8 +16,9 @@ use phantom_layout::{Entry, Lists, Piece, Sweep};
 
 use super::MOST_LANES;
 use super::code::Code;
-use super::edges::{Effects, Listed, masked};
+use super::edges::{Listed, masked};
 use super::vectors::with_widest_vectors;
+use super::weights::Effects;
 
 /// The most rows and entries in a block. What it is expanded to fits in a core's own cache.
 const WEIGHT: usize = 1 << 14;
@@ -140,8 +142,7 @@ impl Block {
             *end = kept as u32;
         }
         let rows = lengths.iter().filter(|&&length| length > 0).count();
-        let effect_bytes = effects.size() / start.max(1);
-        let bytes = kept * (size_of::<i32>() + effect_bytes) + rows * size_of::<(u32, u32)>();
+        let bytes = kept * size_of::<i32>() + effects.most_bytes_of(kept) + rows * size_of::<(u32, u32)>();
         if kept * 8 <= start * most_eighths
             && room.try_update(Relaxed, Relaxed, |room| room.checked_sub(bytes)).is_ok()
         {
@@ -192,6 +193,16 @@ impl Block {
         unsafe {
             let origin = values.rows.as_ptr().add(values.masters);
             match (&effects.lanes[..], &effects.weights[..]) {
+                // Only a walk of several lanes in full precision has these.
+                _ if const { W > 1 && size_of::<C>() == size_of::<f64>() }
+                    && !effects.lane_weights.is_empty() =>
+                {
+                    let (weights, lists) = (&effects.lane_weights[..], &effects.lists[..]);
+                    add_rows(origin, places, ends, sums, move |at, row| {
+                        let weights = weights[at].spread::<W>(lists);
+                        std::array::from_fn(|lane| row[lane].term() * weights[lane])
+                    })
+                }
                 ([], []) => add_rows(origin, places, ends, sums, |_, row| row.map(C::term)),
                 (lanes, []) => {
                     add_rows(origin, places, ends, sums, |at, row| masked(row, lanes[at]).map(C::term))

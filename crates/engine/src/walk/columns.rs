@@ -17,8 +17,9 @@ pub(super) struct Columns {
     carried: Vec<[u8; MOST_LANES]>,
     /// By word.
     counts: [u32; MOST_LANES],
-    slots: usize,
-    words: usize,
+    /// How far apart the columns start, and the length of their array.
+    stride: usize,
+    room: usize,
 }
 
 impl Columns {
@@ -38,23 +39,28 @@ impl Columns {
         }
         self.carried.resize(self.carried.len().next_multiple_of(WIDEST / GROUP), [0; _]);
         self.counts = counts;
-        self.slots = lanes.len();
-        self.words = words;
+        self.counts[words..].fill(0);
+        self.stride = lanes.len().next_multiple_of(WIDEST) + WIDEST;
+        self.room = words * self.stride;
+    }
+
+    /// Begins a run of slots that all carry one word and no other. Its column starts the array, and has no rows to come from.
+    pub fn reset_to_one(&mut self, word: usize, slots: usize) {
+        self.counts = [0; _];
+        self.counts[word] = slots as u32;
+        self.stride = 0;
+        self.room = slots.next_multiple_of(WIDEST) + WIDEST;
     }
 
     /// Each word that any slot carries, and the place of its column.
     pub fn places(&self) -> impl Iterator<Item = (usize, Range<usize>)> {
-        let place = |word: usize| word * self.stride()..word * self.stride() + self.counts[word] as usize;
-        (0..self.words).filter(|&word| self.counts[word] > 0).map(move |word| (word, place(word)))
-    }
-
-    fn stride(&self) -> usize {
-        self.slots.next_multiple_of(WIDEST) + WIDEST
+        let place = |word: usize| word * self.stride..word * self.stride + self.counts[word] as usize;
+        (0..MOST_LANES).filter(|&word| self.counts[word] > 0).map(move |word| (word, place(word)))
     }
 
     /// Makes an array long enough for the columns.
     pub fn make_room(&self, columns: &mut Vec<u32>) {
-        columns.resize(columns.len().max(self.words * self.stride()), 0);
+        columns.resize(columns.len().max(self.room), 0);
     }
 
     /// Fills the columns, given the place of each slot's row among some others.
@@ -73,7 +79,7 @@ impl Columns {
             // SAFETY: the processor has the instructions.
             return unsafe { wide::split(self, rows, places, columns) };
         }
-        let mut ends: [usize; WORDS] = std::array::from_fn(|word| word * self.stride());
+        let mut ends: [usize; WORDS] = std::array::from_fn(|word| word * self.stride);
         for (group, carried) in self.carried.iter().enumerate() {
             let parts = to_columns(&fetch(rows, places, group * GROUP));
             for word in 0..WORDS {
@@ -91,7 +97,7 @@ impl Columns {
             // SAFETY: the processor has the instructions.
             return unsafe { wide::join(self, columns, rows, places) };
         }
-        let mut starts: [usize; WORDS] = std::array::from_fn(|word| word * self.stride());
+        let mut starts: [usize; WORDS] = std::array::from_fn(|word| word * self.stride);
         for (places, carried) in places.chunks(GROUP).zip(&self.carried) {
             let mut parts = [[0; GROUP]; WORDS];
             for word in 0..WORDS {
@@ -185,7 +191,7 @@ mod wide {
         places: &[u32],
         columns: &mut [u32],
     ) {
-        let mut ends: [usize; WIDEST] = std::array::from_fn(|word| word * run.stride());
+        let mut ends: [usize; WIDEST] = std::array::from_fn(|word| word * run.stride);
         for (square, [low, high]) in run.carried.as_chunks().0.iter().enumerate() {
             let parts = transpose(cast(fetch::<WORDS, WIDEST>(rows, places, square * WIDEST)));
             for word in 0..WIDEST {
@@ -204,7 +210,7 @@ mod wide {
         rows: &[Cell<[u32; WORDS]>],
         places: &[u32],
     ) {
-        let mut starts: [usize; WIDEST] = std::array::from_fn(|word| word * run.stride());
+        let mut starts: [usize; WIDEST] = std::array::from_fn(|word| word * run.stride);
         for (places, [low, high]) in places.chunks(WIDEST).zip(run.carried.as_chunks().0) {
             let mut parts = [_mm512_setzero_si512(); WIDEST];
             for word in 0..WIDEST {

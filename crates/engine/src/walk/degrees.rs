@@ -81,10 +81,10 @@ impl Degrees {
     pub fn get<const W: usize>(&self, master: usize) -> [f64; W] {
         if let Some(sums) = &self.sums {
             // SAFETY: as below.
-            return unsafe { sums.share().as_chunks::<W>().0[master].each_ref().map(Cell::get) };
+            return unsafe { row(sums.share(), master) };
         }
         // SAFETY: degrees are written only while they are being counted.
-        let bytes = unsafe { self.bytes.share().as_chunks::<W>().0[master].each_ref().map(Cell::get) };
+        let bytes: [u8; W] = unsafe { row(self.bytes.share(), master) };
         // All bytes are tested and converted alike, which keeps them in one register.
         if bytes.iter().fold(false, |is_hub, &byte| is_hub | (byte == HUB)) {
             let degrees = &self.of_hub(master)[..W];
@@ -110,4 +110,11 @@ impl Degrees {
         let position = self.hubs.partition_point(|&hub| (hub as usize) < master);
         &self.hubs_degrees[position * self.width..][..self.width]
     }
+}
+
+/// One master's cells, in one load. The compiler would not inline a `map` over them.
+#[inline(always)]
+fn row<T: Copy, const W: usize>(cells: &[Cell<T>], master: usize) -> [T; W] {
+    // SAFETY: a cell is laid out as its value.
+    unsafe { std::ptr::from_ref(&cells.as_chunks::<W>().0[master]).cast::<[T; W]>().read() }
 }

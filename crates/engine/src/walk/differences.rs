@@ -57,6 +57,15 @@ struct Column<'a> {
 }
 
 impl Codec {
+    /// Begins a run of slots that all carry one lane, and gives the places for their values and their bases.
+    pub fn begin_column(&mut self, lane: usize, slots: usize) -> [&mut [u32]; 2] {
+        self.columns.reset_to_one(lane, slots);
+        [&mut self.values, &mut self.bases].map(|numbers| {
+            self.columns.make_room(numbers);
+            &mut numbers[..slots]
+        })
+    }
+
     /// Appends the values, and overwrites them.
     pub fn write(&mut self, form: Form, out: &mut Vec<u8>) {
         self.for_columns(form, |word, Column { values, bases, changes }| match form {

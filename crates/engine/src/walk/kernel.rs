@@ -7,20 +7,21 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
+use super::ahead::Ahead;
 use super::amounts::{Amounts, Half};
 use super::code::{Code, Format, for_format};
 use super::degrees::{Degrees, Hub};
 use super::edges::Edges;
 use super::precision::{DroppedBits, Reading};
 use super::route::Route;
-use super::traffic::Step;
-use super::trend::{Changes, Trends};
+use super::traffic::{Rest, Step};
+use super::trend::Changes;
 use super::vectors::with_widest_vectors;
-use super::{Arrival, MOST_LANES, Walk};
+use super::{Arrival, Lanes, MOST_LANES, NARROWING, Settling, Term};
 use crate::bits::Bits;
 use crate::engine::Engine;
 use crate::error::Result;
-use crate::merge::{Max, Merge, Or};
+use crate::merge::{Merge, Or};
 use crate::scatter::Stripes;
 use crate::state::Field;
 use crate::vertex::{Context, Vertex};
@@ -35,6 +36,8 @@ pub(super) struct Kernel {
     /// By mark: the lanes that a master is in, or that a message slot carries.
     lanes: Vec<AtomicU16>,
     pub degrees: Degrees,
+    /// By lane, on this node, if they have been counted.
+    pub greatest_degrees: [f64; MOST_LANES],
     route: Route,
     /// Present if the numbers are narrow.
     changes: Option<Changes>,
@@ -42,34 +45,24 @@ pub(super) struct Kernel {
     dropped_bits: OnceLock<DroppedBits>,
     /// Whether it has taken a step, which has left bases for the next one's differences.
     has_stepped: bool,
-}
-
-/// What all masters are settled with.
-pub(super) struct Settling<'a, F, G> {
-    pub context: &'a Context,
-    pub amounts: &'a Amounts,
-    pub sources: &'a Field<u16>,
-    /// The lanes that go on. The others become zero.
-    pub open: u16,
-    /// Absent at the start, when nothing has been sent and all of each lane is dangling.
-    pub dangling: Option<[f64; MOST_LANES]>,
-    pub amount: F,
-    /// Is shown each master with its new amounts.
-    pub observe: G,
+    ahead: Ahead,
+    /// How many slots it has packed since the last barrier.
+    packed: AtomicU64,
 }
 
 impl Kernel {
-    /// It takes up to three barriers, which no replay needs, and overwrites the half that is not the present one. The
+    /// It takes up to two barriers, which no replay needs, and overwrites the half that is not the present one. The
     /// hubs' degrees and the plain rows share `room`.
     pub async fn prepare(
         engine: &mut Engine,
-        walk: &Walk,
+        walk: &Lanes,
+        amounts: &Amounts,
+        is_filtered: bool,
         masks: &Field<u16>,
         edges: Arc<Edges>,
         room: usize,
     ) -> Result<Self> {
         let context = engine.context.clone();
-        let amounts = &*walk.amounts;
         let lanes = Vec::from_iter((0..context.layout.marks()).map(|_| AtomicU16::new(u16::MAX)));
         let members = context.new_set();
         engine.sweep(&context.vertices, &|run| {
@@ -85,40 +78,39 @@ impl Kernel {
         let route = |side| Route::new(&context, side, amounts, edges.clone());
         let is_weighted = matches!(*edges, Edges::Weighted(_));
         let degrees = Degrees::new(&context, amounts.width, is_weighted);
-        let leaving = usize::from(walk.is_reversed);
+        let leaving = walk.side;
         // The layout has only the out-degrees of the whole snapshot.
-        let is_filtered = walk.is_filtered || edges.masks().is_some();
-        let counts_degrees = is_filtered || is_weighted || walk.is_reversed;
+        let is_filtered = is_filtered || edges.masks().is_some();
+        let counts_degrees = is_filtered || is_weighted || leaving != 0;
         let mut kernel = Self {
             members,
             lanes,
             degrees,
+            greatest_degrees: [0.0; _],
             route: route(leaving ^ usize::from(counts_degrees)),
             changes: None,
             dropped_bits: OnceLock::new(),
             has_stepped: false,
+            ahead: Ahead::default(),
+            packed: AtomicU64::default(),
         };
         if is_filtered {
             engine.find_lanes_of_slots(&kernel.lanes, amounts.width, edges.masks()).await?;
         }
         if counts_degrees {
-            let greatest = kernel.count_degrees(engine, walk).await?;
-            if let Edges::Weighted(weights) = &*edges
-                && weights.scale.ceiling.is_some()
-            {
-                let Max(greatest) = engine.channel.reduce(&[greatest]).await?[0];
-                weights.scale.check(f64::from_bits(greatest))?;
-            }
+            kernel.greatest_degrees = kernel.count_degrees(engine, amounts).await?;
             // The old route's inbox is free for the new one.
             kernel.route.inbox = None;
             kernel.route = route(leaving);
         } else {
-            let hubs = for_format!(walk.format, amounts.width, kernel.copy_degrees(engine));
+            let hubs = for_format!(amounts.format, amounts.width, kernel.copy_degrees(engine));
             kernel.degrees.set_hubs(hubs);
         }
 
-        if walk.format == Format::Narrow && amounts.remembers {
-            kernel.changes = Some(Changes::new(&context, &kernel.lanes, walk.lanes_of(u64::MAX)));
+        kernel.route.find_early(&context);
+        if amounts.format == Format::Narrow && amounts.remembers {
+            kernel.changes =
+                Some(Changes::new(&context, &kernel.lanes, ((1u32 << walk.jobs.len()) - 1) as u16));
         }
         if walk.steps >= WORTH_COPYING {
             // With many lanes the time goes on reading values, and a copy gains only what it leaves out, or the gathering of weights.
@@ -143,18 +135,19 @@ impl Kernel {
         })
     }
 
-    /// Has every vertex send a one backwards in each of its lanes. It gives the bits of the greatest degree on this node.
-    async fn count_degrees(&mut self, engine: &mut Engine, walk: &Walk) -> Result<Max<u64>> {
-        let amounts = &*walk.amounts;
-        let format = if walk.format == Format::Narrow { Format::Count } else { walk.format };
+    /// Has every vertex send a one backwards in each of its lanes. It gives each lane's greatest degree on this node.
+    async fn count_degrees(&mut self, engine: &mut Engine, amounts: &Amounts) -> Result<[f64; MOST_LANES]> {
+        let format = if amounts.format == Format::Narrow { Format::Count } else { amounts.format };
         let half = amounts.half().other();
         for_format!(format, amounts.width, self.fill_with_ones(engine, amounts, half));
         let step = self.step(&engine.context, &engine.stripes, amounts, format, half, u16::MAX);
-        engine.channel.exchange::<Or<u8>>(&step, &[]).await?;
+        let left = Ahead::default().finish(&step);
+        engine.channel.exchange::<Or<u8>>(&Rest::new(step, left), &[]).await?;
+        *self.packed.get_mut() = 0;
         let (hubs, greatest) =
             for_format!(format, amounts.width, self.set_degrees(&engine.context, amounts, half));
         self.degrees.set_hubs(hubs);
-        Ok(Max(greatest))
+        Ok(greatest)
     }
 
     fn fill_with_ones<C: Code, const W: usize, const WORDS: usize>(
@@ -180,21 +173,25 @@ impl Kernel {
         context: &Context,
         amounts: &Amounts,
         half: Half,
-    ) -> (Vec<Vec<Hub>>, u64) {
+    ) -> (Vec<Vec<Hub>>, [f64; MOST_LANES]) {
         let all = Mutex::new(Vec::new());
-        let greatest = AtomicU64::new(0);
-        self.route.for_sums::<C, W>(context, amounts, Some(half), &self.members, &|masters, sums| {
+        let greatest = Mutex::new([0f64; MOST_LANES]);
+        let set = |masters: Range<usize>, sums: &[[f64; W]]| {
             let mut hubs = Vec::new();
-            let mut most = 0.0;
+            let mut most = [0.0; W];
             self.members.for_each(masters.clone(), |master| {
                 let degrees = sums[master - masters.start];
-                most = degrees.into_iter().fold(most, f64::max);
+                most =
+                    std::array::from_fn(
+                        |lane| if degrees[lane] > most[lane] { degrees[lane] } else { most[lane] },
+                    );
                 // SAFETY: each master's sum is given once.
                 unsafe { self.degrees.set(master, degrees, &mut hubs) }
             });
-            greatest.fetch_max(most.to_bits(), Relaxed);
+            greatest.lock().iter_mut().zip(most).for_each(|(all, most)| *all = all.max(most));
             all.lock().extend((!hubs.is_empty()).then_some(hubs));
-        });
+        };
+        self.route.for_sums::<C, W>(context, amounts, Some(half), &self.members, &set, None);
         (all.into_inner(), greatest.into_inner())
     }
 
@@ -202,21 +199,23 @@ impl Kernel {
     pub async fn send<M: Merge>(
         &mut self,
         engine: &mut Engine,
-        format: Format,
         amounts: &Amounts,
         readings: &[Reading],
         value: M,
     ) -> Result<M> {
+        let format = amounts.format;
         let open = Reading::lanes(readings);
-        let mut step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
-        step.dropped_bits = *self.dropped_bits.get_or_init(|| match format {
+        self.dropped_bits.get_or_init(|| match format {
             Format::Narrow => Reading::dropped_from_narrow(readings),
             Format::Double if !self.route.has_extreme_weights() => Reading::dropped_from_doubles(readings),
             _ => DroppedBits::default(),
         });
-        step.fit_trends();
-        let total = engine.channel.exchange(&step, &[value]).await?;
-        engine.channel.report.work += step.packed.into_inner();
+        let ahead = std::mem::take(&mut self.ahead);
+        let step = self.step(&engine.context, &engine.stripes, amounts, format, amounts.half(), open);
+        let left = ahead.finish(&step);
+        engine.channel.end_ahead(left.arrived.iter().map(|(_, bytes)| bytes.len()).sum());
+        let total = engine.channel.exchange(&Rest::new(step, left), &[value]).await?;
+        engine.channel.report.work += std::mem::take(self.packed.get_mut());
         self.has_stepped = true;
         Ok(total[0])
     }
@@ -242,30 +241,44 @@ impl Kernel {
             open,
             has_bases,
             changes: self.changes.as_ref(),
-            dropped_bits: DroppedBits::default(),
-            trends: Trends::default(),
-            packed: 0.into(),
+            dropped_bits: self.dropped_bits.get().copied().unwrap_or_default(),
+            packed: &self.packed,
         }
     }
 
     /// Gives every master its next amount, and makes those the present ones. No vertex may be lent.
     pub fn settle<C: Code, const W: usize, const WORDS: usize>(
         &self,
-        settling: &Settling<impl Fn(Arrival) -> f64 + Sync, impl Fn(Vertex, &[f64]) + Sync>,
+        amounts: &Amounts,
+        sources: &Field<u16>,
+        settling: &Settling<impl Fn(Arrival) -> f64 + Sync>,
     ) {
-        let Settling { context, amounts, .. } = settling;
+        let context = settling.context;
         let half = amounts.half();
         let total = Mutex::new([0.0; MOST_LANES]);
         let sent = settling.dangling.map(|_| half);
-        self.route.for_sums::<C, W>(context, amounts, sent, &self.members, &|masters, sums| {
+        let settle = |masters: Range<usize>, sums: &[[f64; W]]| {
             // SAFETY: no vertex was lent before, and each master's sum is given once.
             let dangling = with_widest_vectors(
                 #[inline(always)]
-                || unsafe { self.settle_block::<C, W>(settling, masters, sums) },
+                || unsafe { self.settle_block::<C, W>(amounts, sources, settling, masters, sums) },
             );
             total.lock().iter_mut().zip(dangling).for_each(|(total, part)| *total += part);
+        };
+        let idle = &Mutex::new(Vec::new());
+        let go_ahead = settling.onward.map(|(exchange, stripes)| {
+            let step = self.step(context, stripes, amounts, amounts.format, half.other(), settling.open);
+            // That is reserved for narrowing the walk, which never follows.
+            let bytes = context.masters() * WORDS * size_of::<u32>() / NARROWING;
+            move |settled: usize| {
+                let mut scratch = idle.lock().pop().unwrap_or_default();
+                self.ahead.go(&step, settled, bytes, &mut scratch, exchange);
+                idle.lock().push(scratch);
+            }
         });
-        *amounts.dangling.lock() = total.into_inner();
+        let progress = go_ahead.as_ref().map(|it| it as _);
+        self.route.for_sums::<C, W>(context, amounts, sent, &self.members, &settle, progress);
+        *amounts.saved.dangling.lock() = total.into_inner();
         amounts.turn();
     }
 
@@ -276,16 +289,17 @@ impl Kernel {
     #[inline(always)]
     unsafe fn settle_block<C: Code, const W: usize>(
         &self,
-        settling: &Settling<impl Fn(Arrival) -> f64, impl Fn(Vertex, &[f64])>,
+        amounts: &Amounts,
+        sources: &Field<u16>,
+        settling: &Settling<impl Fn(Arrival) -> f64>,
         masters: Range<usize>,
         sums: &[[f64; W]],
     ) -> [f64; W] {
-        let Settling { context, amounts, open, amount, observe, .. } = settling;
+        let Settling { context, open, amount, terms, .. } = settling;
         let half = amounts.half();
         // SAFETY: sums read only the present half, the masters are this thread's, and nothing writes the sources.
-        let (next, sources) = unsafe {
-            (&amounts.rows::<[C; W]>()[amounts.rows_of(half.other())], settling.sources.share(context))
-        };
+        let (next, sources) =
+            unsafe { (&amounts.rows::<[C; W]>()[amounts.rows_of(half.other())], sources.share(context)) };
         let dangling = settling.dangling.unwrap_or([1.0; _]);
         let mut now_dangling = [0.0; W];
         for (first, members) in self.members.words(masters.clone()) {
@@ -310,7 +324,10 @@ impl Kernel {
                 }
                 next[master].set(shares.map(C::of));
                 // SAFETY: by the caller's promise.
-                observe(unsafe { Vertex::lend(context, master) }, &new_amounts);
+                let v = unsafe { Vertex::lend(context, master) };
+                for &Term { sum, lane, weight } in *terms {
+                    sum.update(v, |sum| sum + weight * new_amounts[lane]);
+                }
             }
         }
         now_dangling

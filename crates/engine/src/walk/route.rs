@@ -5,6 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, AtomicUsize, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use phantom_layout::Layout;
 
 use super::amounts::{Amounts, Half};
@@ -41,6 +42,8 @@ pub(super) struct Route {
     blocks: Vec<Block>,
     /// Each is the work of filling about one batch.
     pub batches: Vec<Vec<Section>>,
+    /// Those that have no merging mirror, each after the number of masters within which its own lie, and in order of that.
+    pub early: Vec<(usize, usize)>,
     /// Where arrivals are added up, if message slots do not remember their values.
     pub inbox: Option<Cells<f64>>,
     edges: Arc<Edges>,
@@ -87,7 +90,29 @@ impl Route {
         let has_arrivals = layout.sides[1 - side].slots() > 0;
         let inbox = || Cells::pooled(masters * width, masters * width, &context.workers, &context.pool);
         let inbox = (has_arrivals && !remembers).then(inbox);
-        Self { side, blocks: blocks.into_iter().flatten().collect(), batches, inbox, edges, width }
+        let blocks = blocks.into_iter().flatten().collect();
+        Self { side, blocks, batches, early: Vec::new(), inbox, edges, width }
+    }
+
+    /// Lists the [`early`](Self::early) batches.
+    pub fn find_early(&mut self, context: &Context) {
+        let layout = &*context.layout;
+        let first = layout.first_terminal_marks()[self.side];
+        let bound = |sections: &Vec<Section>| {
+            let mut bound = 0;
+            for Section { slots, members } in sections {
+                members.is_none().then_some(())?;
+                let terminals = slots.marks.start - first..slots.marks.end - first;
+                layout.sides[self.side]
+                    .terminals
+                    .for_each(terminals, |_, it| bound = bound.max(it.number() + 1));
+            }
+            Some(bound)
+        };
+        let workers = context.workers.at_most(layout.sides[self.side].terminal_count() / (8 * WORTH_FORKING));
+        let bounds = workers.map(&self.batches, bound).into_iter().zip(0..);
+        self.early = bounds.filter_map(|(bound, batch)| Some((bound?, batch))).collect();
+        self.early.sort_unstable();
     }
 
     /// The memory that it takes.
@@ -165,6 +190,8 @@ impl Route {
 
     /// Calls `visit`, in parallel, with disjoint ranges of masters that together hold all `members`, and with the sum of
     /// what has reached each. If no half was `sent`, the sums are zero. No vertex may be lent meanwhile.
+    ///
+    /// Now and then, until the last range has been begun, it tells `progress` how many of the first masters are done.
     pub fn for_sums<C: Code, const W: usize>(
         &self,
         context: &Context,
@@ -172,20 +199,22 @@ impl Route {
         sent: Option<Half>,
         members: &Bits,
         visit: &Visitor<W>,
+        progress: Option<&(dyn Fn(usize) + Sync)>,
     ) {
         let table = self.arriving(&context.layout);
         let together = (self.blocks.len() / context.workers.threads() / 8).clamp(1, BLOCKS_A_TASK);
+        let tasks = Vec::from_iter(self.blocks.chunks(together));
         let next = AtomicUsize::new(0);
+        // Which tasks have ended, and the first that has not.
+        let ended = Mutex::new((vec![false; tasks.len()], 0));
         let is_light = context.masters() + table.lists.len() < 2 * WORTH_FORKING;
         context.workers.fork_in_turns(if is_light { 1 } else { self.blocks.len() }, |turn| {
             let mut scratch = SCRATCH.take();
-            let next_task = || self.blocks.chunks(together).nth(next.fetch_add(1, Relaxed));
-            let tasks = std::iter::from_fn(|| (!turn.should_end()).then(next_task)?);
-            for block in tasks.flatten().filter(|block| members.any(block.piece.rows.clone())) {
+            let mut sum = |block: &Block| {
                 let masters = block.piece.rows.clone();
                 // SAFETY: nothing writes the half that was sent, or the slots.
                 let values = sent.map(|half| unsafe { amounts.values::<[C; W]>(half) });
-                let Some(sums) = block.sums(table, values, &mut scratch) else { continue };
+                let Some(sums) = block.sums(table, values, &mut scratch) else { return };
                 if let Some(inbox) = &self.inbox {
                     // SAFETY: the barrier has passed, and a master's sum is given to one thread.
                     let inbox = unsafe { &inbox.share()[masters.start * W..] };
@@ -195,6 +224,22 @@ impl Route {
                         .for_each(|(sum, arrived)| *sum += arrived.take());
                 }
                 visit(masters, sums);
+            };
+            while !turn.should_end()
+                && let task = next.fetch_add(1, Relaxed)
+                && let Some(blocks) = tasks.get(task)
+            {
+                blocks.iter().filter(|block| members.any(block.piece.rows.clone())).for_each(&mut sum);
+                let Some(progress) = progress.filter(|_| !is_light) else { continue };
+                let first_open = {
+                    let (has_ended, first_open) = &mut *ended.lock();
+                    has_ended[task] = true;
+                    *first_open += has_ended[*first_open..].iter().take_while(|&&it| it).count();
+                    *first_open
+                };
+                if next.load(Relaxed) < tasks.len() {
+                    progress(tasks.get(first_open).map_or(0, |blocks| blocks[0].piece.rows.start));
+                }
             }
             SCRATCH.set(scratch);
         });

@@ -59,26 +59,80 @@ pub(super) fn write(numbers: &mut [u32], mut count: usize, Cuts(mut cuts): Cuts,
 
         let start = out.len();
         let flag_bytes = if has_more { group_count } else { 0 };
-        out.resize(start + flag_bytes + group_count * width + WINDOW, 0);
+        out.resize(start + flag_bytes + (count / GROUP) * width + WINDOW, 0);
         let (flags, packed) = out[start..].split_at_mut(flag_bytes);
-        let lowest = ((1u64 << width) - 1) as u32;
-        let mut left = 0;
-        for position in 0..group_count {
-            let group = group_at(numbers, position * GROUP);
-            let window = packed[position * width..].first_chunk_mut().expect("there is room for a window");
-            groups::pack(&each(group, |number| number & lowest), width, window);
-            if let Some(flags) = flags.get_mut(position) {
-                let rest = each(group, |number| number >> width);
-                *flags = groups::nonzero(rest);
-                let kept = groups::keep(each(rest, |rest| rest.wrapping_sub(1)), *flags);
-                numbers[left..][..GROUP].copy_from_slice(&kept);
-                left += flags.count_ones() as usize;
-            }
-        }
+        pack(numbers, count, width, packed);
+        let left = keep_rests(numbers, width, flags);
         out.truncate(start + flag_bytes + (count * width).div_ceil(8));
         cuts = cuts.unbounded_shr(width as u32) & !1;
         count = left;
     }
+}
+
+/// Writes the lowest bits of so many numbers, which are followed by zeros up to a whole group. There is room for a window more.
+///
+/// Each place of a group fills words of its own, so that all eight are shifted alike. The bits that are left over then make one group,
+/// and so do the numbers that are left over.
+#[inline(always)]
+fn pack(numbers: &[u32], count: usize, width: usize, mut out: &mut [u8]) {
+    let lowest = ((1u64 << width) - 1) as u32;
+    let mut held = [0; GROUP];
+    let mut bits = 0;
+    for &group in numbers[..count].as_chunks::<GROUP>().0 {
+        let group = each(group, |number| number & lowest);
+        held = both(held, each(group, |number| number << bits));
+        bits += width;
+        if bits >= BITS {
+            let words = out.split_off_mut(..WINDOW).expect("there is room for all words");
+            words.copy_from_slice(bytemuck::cast_slice(&each(held, u32::to_le)));
+            bits -= BITS;
+            held = each(group, |number| number >> 1 >> ((width - bits - 1) % BITS));
+        }
+    }
+    let rest = each(group_at(numbers, count / GROUP * GROUP), |number| number & lowest);
+    groups::pack(&held, bits, out.first_chunk_mut().expect("there is room for a window"));
+    groups::pack(&rest, width, out[bits..].first_chunk_mut().expect("there is room for a window"));
+}
+
+/// The inverse of [`pack`], given at least the bytes that it wrote.
+#[inline(always)]
+fn unpack(bytes: &[u8], count: usize, width: usize, numbers: &mut [u32]) {
+    let lowest = ((1u64 << width) - 1) as u32;
+    let whole = count / GROUP;
+    let (words, left_over) = bytes.split_at(whole * width / BITS * WINDOW);
+    let left_bits = whole * width % BITS;
+    let last = groups::unpack(&window(left_over), left_bits);
+    let mut words = words.as_chunks::<WINDOW>().0.iter();
+    let mut next = || words.next().map_or(last, |&words| each(bytemuck::cast(words), u32::from_le));
+    let mut held = next();
+    let mut used = 0;
+    let (groups, rest) = numbers.as_chunks_mut::<GROUP>().0.split_at_mut(whole);
+    for group in groups {
+        let mut numbers = each(held, |word| word >> (used % BITS));
+        used += width;
+        if used >= BITS {
+            held = next();
+            used -= BITS;
+            numbers = both(numbers, each(held, |word| word << 1 << ((width - used - 1) % BITS)));
+        }
+        *group = each(numbers, |number| number & lowest);
+    }
+    rest[0] = groups::unpack(&window(&left_over[left_bits..]), width);
+}
+
+/// Sets a flag for each number that has more than so many bits, as far as there are `flags`, and moves what is left of those to the
+/// front. Says how many they are.
+#[inline(always)]
+fn keep_rests(numbers: &mut [u32], width: usize, flags: &mut [u8]) -> usize {
+    let mut left = 0;
+    for (position, flags) in flags.iter_mut().enumerate() {
+        let rest = each(group_at(numbers, position * GROUP), |number| number >> width);
+        *flags = groups::nonzero(rest);
+        numbers[left..][..GROUP]
+            .copy_from_slice(&groups::keep(each(rest, |rest| rest.wrapping_sub(1)), *flags));
+        left += flags.count_ones() as usize;
+    }
+    left
 }
 
 /// Reads `count` numbers to `numbers[start..]`, and uses what follows them as scratch. It fails if the bytes are malformed.
@@ -110,13 +164,7 @@ fn read_tier(
     let flags = bytes.split_off(..if has_more { group_count } else { 0 })?;
     let packed = *bytes;
     bytes.split_off(..(count * width).div_ceil(8))?;
-    for (position, group) in numbers[start..end].as_chunks_mut().0.iter_mut().enumerate() {
-        let packed = &packed[position * width..];
-        *group = match packed.first_chunk() {
-            Some(window) => groups::unpack(window, width),
-            None => groups::unpack(&padded(packed), width),
-        };
-    }
+    unpack(packed, count, width, &mut numbers[start..end + GROUP]);
     if has_more {
         let flagged = flags.iter().map(|flags| flags.count_ones() as usize).sum();
         read_tier(bytes, flagged, numbers, end, tier + 1)?;
@@ -125,7 +173,7 @@ fn read_tier(
         for (group, &flags) in lowest.as_chunks_mut::<GROUP>().0.iter_mut().zip(flags) {
             let rest =
                 groups::spread(each(group_at(rests, taken), |rest| rest.wrapping_add(1) << width), flags);
-            *group = std::array::from_fn(|i| group[i] | rest[i]);
+            *group = both(*group, rest);
             taken += flags.count_ones() as usize;
         }
     }
@@ -144,6 +192,20 @@ fn each(mut group: Group, change: impl Fn(u32) -> u32) -> Group {
         *number = change(*number);
     }
     group
+}
+
+#[inline(always)]
+fn both(mut group: Group, other: Group) -> Group {
+    for (number, other) in group.iter_mut().zip(other) {
+        *number |= other;
+    }
+    group
+}
+
+/// The first bytes, and zeros for any that are missing.
+#[inline(always)]
+fn window(bytes: &[u8]) -> [u8; WINDOW] {
+    bytes.first_chunk().copied().unwrap_or_else(|| padded(bytes))
 }
 
 #[cold]

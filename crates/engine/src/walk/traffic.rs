@@ -8,7 +8,8 @@
 use std::cell::Cell;
 use std::convert::identity;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use phantom_runtime::prefetch;
 use phantom_transport::Exchange;
@@ -27,11 +28,24 @@ use crate::scatter::{Sink, Staging, Stripes};
 use crate::vertex::Context;
 
 /// A batch is sent once it has this many bytes.
-const FULL_BATCH: usize = 44 << 10;
+pub(super) const FULL_BATCH: usize = 44 << 10;
 
 /// Trends are fitted to at most so many sections, and to about so many values of each lane in each.
 const SAMPLED_SECTIONS: usize = 8;
-const SAMPLES_A_SECTION: usize = 24;
+pub(super) const SAMPLES_A_SECTION: usize = 24;
+
+/// What is left for a step to do.
+pub(super) struct Left {
+    /// Positions among the route's batches.
+    pub batches: Vec<usize>,
+    pub arrived: Vec<(usize, Vec<u8>)>,
+}
+
+/// A scattered number for each of so many sections that trends are to be fitted to.
+pub(super) fn sampled(sections: usize) -> impl Iterator<Item = usize> {
+    (1..=sections.div_ceil(32).min(SAMPLED_SECTIONS) as u32)
+        .map(|turn| turn.wrapping_mul(0x9e37_79b9) as usize)
+}
 
 /// One step's traffic.
 pub(super) struct Step<'a> {
@@ -51,10 +65,23 @@ pub(super) struct Step<'a> {
     /// Present if the numbers are narrow, and slots remember.
     pub changes: Option<&'a Changes>,
     pub dropped_bits: DroppedBits,
+    /// How many slots have been packed.
+    pub packed: &'a AtomicU64,
+}
+
+/// All of a step that was not done [ahead](super::ahead).
+pub(super) struct Rest<'a> {
+    step: Step<'a>,
+    left: Left,
     /// Those of the values that leave.
-    pub trends: Trends,
-    /// How many slots it has packed.
-    pub packed: AtomicU64,
+    trends: Trends,
+}
+
+impl<'a> Rest<'a> {
+    pub fn new(step: Step<'a>, left: Left) -> Self {
+        // SAFETY: it owns the step.
+        Self { trends: unsafe { step.fit_trends(&left.batches) }, step, left }
+    }
 }
 
 /// What a thread reuses from batch to batch.
@@ -69,34 +96,61 @@ pub(super) struct Scratch {
     rows: Vec<u32>,
 }
 
-impl Traffic for Step<'_> {
+impl Traffic for Rest<'_> {
     type Scratch = Scratch;
 
     const LARGE_BATCH: usize = 4 << 10;
 
     fn tasks(&self) -> usize {
-        self.route.batches.len()
+        self.left.batches.len().max(self.left.arrived.len())
     }
 
     fn heavy(&self) -> bool {
-        let side = &self.context.layout.sides[self.route.side];
-        side.members.len() + side.terminal_count() >= 2 * WORTH_FORKING
+        let side = &self.step.context.layout.sides[self.step.route.side];
+        side.members.len() + side.terminal_count() >= 2 * WORTH_FORKING || self.left.arrived.len() > 1
     }
 
+    /// What came early is read between the batches that leave, so that the links have work meanwhile.
     fn produce(&self, task: usize, scratch: &mut Scratch, exchange: &Exchange) {
+        let share = |len: usize| task * len / self.tasks()..(task + 1) * len / self.tasks();
+        for &batch in &self.left.batches[share(self.left.batches.len())] {
+            self.step.send(batch, &self.trends, scratch, exchange);
+        }
+        for (from, bytes) in &self.left.arrived[share(self.left.arrived.len())] {
+            self.consume(*from, bytes, scratch, false);
+        }
+    }
+
+    fn consume(&self, from: usize, mut bytes: &[u8], scratch: &mut Scratch, alone: bool) {
+        let step = &self.step;
+        let trends = Trends::read(&mut bytes).expect("a batch is as it was written");
+        while !bytes.is_empty() {
+            let read = for_format!(
+                step.format,
+                step.amounts.width,
+                step.read(from, &trends, &mut bytes, scratch, alone)
+            );
+            read.expect("a batch is as it was written");
+        }
+    }
+}
+
+impl Step<'_> {
+    /// Sends one of the route's batches. No other thread may be given the same in this step.
+    pub fn send(&self, number: usize, trends: &Trends, scratch: &mut Scratch, exchange: &Exchange) {
         let mut batch = None;
-        let sections = &self.route.batches[task];
+        let sections = &self.route.batches[number];
         for (position, section) in sections.iter().enumerate() {
             if for_format!(self.format, self.amounts.width, self.gather(section, scratch, true)) {
                 let out = batch.get_or_insert_with(|| {
                     let mut out = exchange.buffer(FULL_BATCH + (20 << 10));
-                    self.trends.write(&mut out);
+                    trends.write(&mut out);
                     out
                 });
                 self.packed.fetch_add(scratch.live.len() as u64, Relaxed);
                 section.slots.write(&self.context.layout, out);
                 // SAFETY: in a step, only one section gathers a slot.
-                let form = unsafe { self.form(&section.slots, &self.trends) };
+                let form = unsafe { self.form(&section.slots, trends) };
                 scratch.codec.write(form, out);
             }
             let is_last = position + 1 == sections.len();
@@ -106,42 +160,32 @@ impl Traffic for Step<'_> {
         }
     }
 
-    fn consume(&self, from: usize, mut bytes: &[u8], scratch: &mut Scratch, alone: bool) {
-        let trends = Trends::read(&mut bytes).expect("a batch is as it was written");
-        while !bytes.is_empty() {
-            let read = for_format!(
-                self.format,
-                self.amounts.width,
-                self.read(from, &trends, &mut bytes, scratch, alone)
-            );
-            read.expect("a batch is as it was written");
-        }
-    }
-}
-
-impl Step<'_> {
-    /// Fits the trends to some sections from all over the route.
-    pub fn fit_trends(&mut self) {
-        if !self.has_bases || self.changes.is_none() || self.route.batches.is_empty() {
-            return;
+    /// Fits trends to sections from all over some of the route's batches.
+    ///
+    /// # Safety
+    /// No other thread may be at work on those batches.
+    pub unsafe fn fit_trends(&self, batches: &[usize]) -> Trends {
+        let none = Trends::default();
+        if !self.has_bases || self.changes.is_none() {
+            return none;
         }
         let mut scratch = Scratch::default();
         let mut samples = Default::default();
-        let sections: usize = self.route.batches.iter().map(Vec::len).sum();
-        for turn in 0..sections.div_ceil(32).min(SAMPLED_SECTIONS) {
-            let random = (turn as u32 + 1).wrapping_mul(0x9e37_79b9) as usize;
-            let batch = &self.route.batches[random % self.route.batches.len()];
+        let sections: usize = batches.iter().map(|&batch| self.route.batches[batch].len()).sum();
+        // A few batches that are ready may stand for many that are not.
+        for random in sampled(sections * if batches.len() < self.route.batches.len() { 16 } else { 1 }) {
+            let batch = &self.route.batches[batches[random % batches.len()]];
             let section = &batch[(random >> 24) % batch.len()];
             // Summing a part of a hub would count towards its whole.
             if section.members.as_ref().is_none_or(|block| !block.piece.partial)
                 && for_format!(self.format, self.amounts.width, self.gather(section, &mut scratch, false))
             {
-                // SAFETY: the step is borrowed exclusively.
-                let form = unsafe { self.form(&section.slots, &self.trends) };
+                // SAFETY: by the caller's promise.
+                let form = unsafe { self.form(&section.slots, &none) };
                 scratch.codec.sample(form, SAMPLES_A_SECTION, &mut samples);
             }
         }
-        self.trends = Trends(samples.map(|samples| Trend::fit(&samples)));
+        Trends(samples.map(|samples| Trend::fit(&samples)))
     }
 
     /// How some slots' values travel.
@@ -176,7 +220,7 @@ impl Step<'_> {
             return false;
         }
         let Scratch { codec: Codec { columns, values, bases, .. }, live, .. } = scratch;
-        // SAFETY: nothing writes masters' values before the barrier, and a merging mirror's base is only this section's.
+        // SAFETY: nothing writes the values of a section's masters before the barrier, and a merging mirror's base is only this section's.
         let rows = unsafe { self.amounts.rows::<[u32; WORDS]>() };
         let Some(block) = &section.members else {
             let masters = self.masters_at(self.route.side, marks, live, &mut scratch.masters);

@@ -6,7 +6,7 @@
 type Group = [u8; 8];
 
 /// Whether a sample of the bytes would shrink by an eighth.
-pub(super) fn pays(bytes: &[u8]) -> bool {
+pub(crate) fn pays(bytes: &[u8]) -> bool {
     let sample = bytes.chunks(32).step_by(bytes.len() / 512 + 1).flatten();
     let (seen, zeros) =
         sample.fold((0, 0), |(seen, zeros), &byte| (seen + 1, zeros + usize::from(byte == 0)));
@@ -14,7 +14,7 @@ pub(super) fn pays(bytes: &[u8]) -> bool {
 }
 
 /// Appends the squeezed form.
-pub(super) fn put(bytes: &[u8], out: &mut Vec<u8>) {
+pub(crate) fn put(bytes: &[u8], out: &mut Vec<u8>) {
     let (groups, tail) = bytes.as_chunks();
     let start = out.len();
     out.resize(start + groups.len() + size_of_val(groups), 0);
@@ -31,7 +31,7 @@ pub(super) fn put(bytes: &[u8], out: &mut Vec<u8>) {
 }
 
 /// Fills `bytes` from their squeezed form, if that is what it is.
-pub(super) fn read(squeezed: &[u8], bytes: &mut [u8]) -> Option<()> {
+pub(crate) fn read(squeezed: &[u8], bytes: &mut [u8]) -> Option<()> {
     let (groups, tail) = bytes.as_chunks_mut();
     let (masks, mut kept) = squeezed.split_at_checked(groups.len())?;
     for (&mask, group) in masks.iter().zip(groups) {

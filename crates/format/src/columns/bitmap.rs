@@ -5,6 +5,8 @@
 
 use arrow_buffer::{BooleanBuffer, Buffer};
 
+use super::bits::BitPacker;
+
 /// A set of rows. Row `i` is bit `i % 64` of word `i / 64`.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Bitmap(BooleanBuffer);
@@ -27,6 +29,13 @@ impl Bitmap {
     /// `len` rows, all of which are set.
     pub fn ones(len: usize) -> Self {
         Self::from_words(vec![u64::MAX; len.div_ceil(64)], len)
+    }
+
+    /// `len` rows, of which these are set.
+    pub fn of_rows(rows: impl IntoIterator<Item = u32>, len: usize) -> Self {
+        let mut words = vec![0; len.div_ceil(64)];
+        rows.into_iter().for_each(|row| words[row as usize / 64] |= 1 << (row % 64));
+        Self::from_words(words, len)
     }
 
     /// The positions of the `values` that pass `test`.
@@ -63,6 +72,23 @@ impl Bitmap {
     /// The rows that are set in both, which have the same length.
     pub fn intersection(&self, other: &Self) -> Self {
         (&self.0 & &other.0).into()
+    }
+
+    /// The rows that are set in it and not in another of the same length.
+    pub fn without(&self, other: &Self) -> Self {
+        (&self.0 & &!&other.0).into()
+    }
+
+    /// Its bits in just the rows that are set in another of the same length.
+    pub fn among(&self, kept: &Self) -> Self {
+        let mut packer = BitPacker::default();
+        self.words().iter().zip(kept.words()).for_each(|(&word, &kept)| packer.push(word, kept));
+        packer.finish()
+    }
+
+    /// So many of its rows, from the `first` on.
+    pub fn slice(&self, first: usize, len: usize) -> Self {
+        self.0.slice(first, len).into()
     }
 
     /// Exactly `len.div_ceil(64)` words, in which the bits past the last row are zero.

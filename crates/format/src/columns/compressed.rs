@@ -51,12 +51,15 @@ impl Column {
                     distinct.encode_into(out);
                     put_numbers(out, &codes);
                 }
-                None => {
-                    out.push(Form::Plain as u8);
-                    self.encode_into(out);
-                }
+                None => self.put_uncompressed(out),
             },
         }
+    }
+
+    /// Appends the column in the plain form, which takes no time to make.
+    pub(crate) fn put_uncompressed(&self, out: &mut Vec<u8>) {
+        out.push(Form::Plain as u8);
+        self.encode_into(out);
     }
 
     /// The column of this `kind`, with so many `rows`, that [`compress_into`](Self::compress_into) turned into `bytes`.

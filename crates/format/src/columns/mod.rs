@@ -2,17 +2,19 @@
 //!
 //! Arrow has dozens of types, and Phantom has seven [`Kind`]s: readers of files convert to these, so nothing else
 //! has to know the rest. A [`Column`] is immutable, and a [`ColumnBuilder`] makes one. A [`Bitmap`] is a set of rows.
-//! `codec` gives a column its stored form and `compressed` a smaller one,
+//! `codec` gives a column its stored form and `compressed` a smaller one, a [`Narrow`] one takes less memory,
 //! [`time`] reads and prints dates, and a [`decimal`] is two columns.
 //! Nothing here does I/O.
 
 mod bitmap;
+pub mod bits;
 mod builder;
 mod codec;
 mod column;
 mod compressed;
 pub mod decimal;
 mod json;
+mod narrow;
 mod strings;
 pub mod time;
 mod zones;
@@ -25,6 +27,7 @@ pub use bitmap::Bitmap;
 pub use builder::ColumnBuilder;
 pub use codec::Corrupt;
 pub use column::{Column, Value};
+pub use narrow::Narrow;
 pub use strings::Strings;
 
 /// What a column's values mean.

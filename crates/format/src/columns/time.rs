@@ -102,6 +102,10 @@ pub fn parse_basic(text: &str) -> Option<i64> {
     parse_usual(&[y1, y2, y3, y4, b'-', m1, m2, b'-', d1, d2, b' ', h1, h2, b':', n1, n2, b':', s1, s2])
 }
 
+/// Why a job with a `window` fails if all its times [spell dates](spells_a_date).
+pub const SPELLED_DATES: &str = "its times are integers that spell dates, so `window` cannot measure them: 20260228 and 20260301 are 73 \
+    apart; load that column with --type COLUMN=date or timestamp";
+
 /// Whether the digits of a `number` are a date of 1900 to 2199, perhaps with `hhmmss`.
 pub fn spells_a_date(number: i64) -> bool {
     [1, 1_000_000].into_iter().any(|missing| {

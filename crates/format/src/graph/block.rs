@@ -114,7 +114,44 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
     }
     let mut out = Vec::with_capacity(links.len() * 3);
     varint::put(&mut out, links.len() as u64);
-    let mut previous = Link::default();
+    pack_groups(&mut out, Link::default(), links);
+    out.shrink_to_fit();
+    out
+}
+
+/// Packs a block whose links come some at a time.
+#[derive(Default)]
+pub(crate) struct BlockPacker {
+    groups: Vec<u8>,
+    /// The last link in those.
+    previous: Link,
+    /// Too few for a group.
+    waiting: Vec<Link>,
+    links: u64,
+}
+
+impl BlockPacker {
+    pub fn add(&mut self, links: &[Link]) {
+        self.links += links.len() as u64;
+        self.waiting.extend_from_slice(links);
+        let whole = self.waiting.len() / GROUP * GROUP;
+        self.previous = pack_groups(&mut self.groups, self.previous, &self.waiting[..whole]);
+        self.waiting.drain(..whole);
+    }
+
+    /// What [`pack_block`] makes of all the links.
+    pub fn finish(mut self) -> Vec<u8> {
+        pack_groups(&mut self.groups, self.previous, &self.waiting);
+        let mut count = Vec::new();
+        if self.links > 0 {
+            varint::put(&mut count, self.links);
+        }
+        [count, self.groups].concat()
+    }
+}
+
+/// Appends the groups of links that follow a `previous` one, and returns the last link.
+fn pack_groups(out: &mut Vec<u8>, mut previous: Link, links: &[Link]) -> Link {
     for group in links.chunks(GROUP) {
         let mut fields = [[0; 3]; GROUP];
         // The bitwise OR of each field over the group, whose highest bit gives that field's width.
@@ -144,6 +181,5 @@ pub fn pack_block(links: &[Link]) -> Vec<u8> {
         }
         out.extend_from_slice(&window[..bit.div_ceil(8)]);
     }
-    out.shrink_to_fit();
-    out
+    previous
 }

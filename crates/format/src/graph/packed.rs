@@ -9,6 +9,7 @@ use bitpacking::{BitPacker, BitPacker4x};
 use phantom_runtime::varint;
 
 use crate::graph::codec::{Malformed, Reader, ensure};
+use crate::graph::stretch::Stretch;
 
 const FRAME: usize = BitPacker4x::BLOCK_LEN;
 
@@ -32,17 +33,28 @@ pub(crate) fn put(out: &mut Vec<u8>, words: &[u32]) {
 
 /// Reads `count` words.
 pub(crate) fn read(reader: &mut Reader, count: usize) -> Result<Vec<u32>, Malformed> {
-    ensure(count / FRAME <= reader.rest.len(), "it ends early")?;
+    read_some(reader, Stretch::whole(count))
+}
+
+/// Reads the `wanted` words of a list. Only the frames that have any are unpacked.
+pub(crate) fn read_some(reader: &mut Reader, wanted: Stretch) -> Result<Vec<u32>, Malformed> {
+    ensure(wanted.all / FRAME <= reader.rest.len(), "it ends early")?;
     let packer = BitPacker4x::new();
-    let mut words = vec![0; count.next_multiple_of(FRAME)];
-    for frame in words.chunks_exact_mut(FRAME) {
+    let frames = wanted.start / FRAME..wanted.end.div_ceil(FRAME);
+    let mut words = vec![0; frames.len() * FRAME];
+    for number in 0..wanted.all.div_ceil(FRAME) {
         let least = reader.count(u32::MAX as usize)? as u32;
         let bits = reader.byte()?;
         let shift = reader.byte()?;
         ensure(bits <= 32 && shift < 32, "a frame is too wide")?;
-        packer.decompress(reader.take(BitPacker4x::compressed_block_size(bits))?, frame, bits);
-        frame.iter_mut().for_each(|word| *word = least.wrapping_add(*word << shift));
+        let packed = reader.take(BitPacker4x::compressed_block_size(bits))?;
+        if frames.contains(&number) {
+            let frame = &mut words[(number - frames.start) * FRAME..][..FRAME];
+            packer.decompress(packed, frame, bits);
+            frame.iter_mut().for_each(|word| *word = least.wrapping_add(*word << shift));
+        }
     }
-    words.truncate(count);
+    words.truncate(wanted.end - frames.start * FRAME);
+    words.drain(..wanted.start % FRAME);
     Ok(words)
 }

@@ -11,6 +11,7 @@ use crate::columns::decimal::{self, Precision};
 use crate::columns::{Bitmap, Column};
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::MAX_SHARD_VERTICES;
+use crate::graph::stretch::Stretch;
 use crate::graph::{keys, packed};
 use crate::jobs::{Cell, Number, Numbers, Units};
 
@@ -120,12 +121,26 @@ impl Part {
 
     /// The inverse of [`encode`](Self::encode).
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::decode_some(bytes, None)
+    }
+
+    /// The row of the vertex at an `index`, if it has one. That takes a small fraction of the time of decoding all.
+    pub fn decode_row(bytes: &[u8], index: usize) -> Result<Option<Vec<ResultColumn>>, Malformed> {
+        let (rows, columns) = Self::decode_some(bytes, Some(index))?.into_columns();
+        Ok(rows.get(0).then_some(columns))
+    }
+
+    /// The part as if its shard had `only` the vertex at one index, if that is given.
+    fn decode_some(bytes: &[u8], only: Option<usize>) -> Result<Self, Malformed> {
         let mut reader = Reader::of_blob(bytes, OUTPUT)?;
-        let len = reader.count(MAX_SHARD_VERTICES as usize)?;
-        let (rows, count) = read_set(&mut reader, len)?;
+        let all = reader.count(MAX_SHARD_VERTICES as usize)?;
+        ensure(only.is_none_or(|index| index < all), "a part does not match its shard")?;
+        let wanted = only.map_or(Stretch::whole(all), |index| Stretch { all, start: index, end: index + 1 });
+        let (rows, wanted) = read_set(&mut reader, wanted)?;
         let has_a_number = reader.version > 1 || reader.rest.first() == Some(&0);
         let columns = if has_a_number { reader.count(MAX_COLUMNS)? } else { 1 };
-        let columns = (0..columns).map(|_| PartColumn::read(&mut reader, count)).collect::<Result<_, _>>()?;
+        let columns =
+            (0..columns).map(|_| PartColumn::read(&mut reader, wanted)).collect::<Result<_, _>>()?;
         reader.finish().map(|()| Self { rows, columns })
     }
 }
@@ -155,7 +170,7 @@ impl PartColumn {
             .then(|| Self { present: Some(Bitmap::matching(cells, |cell| cell != null)), values })
     }
 
-    fn widen(self) -> ResultColumn {
+    pub(super) fn widen(self) -> ResultColumn {
         let holds_keys = matches!(self.values, Values::Keys(_));
         let precision = if let Values::Decimals(precision, _) = self.values { Some(precision) } else { None };
         let mut column = match self.values {
@@ -177,7 +192,7 @@ impl PartColumn {
         ResultColumn { column, holds_keys, precision }
     }
 
-    fn put(&self, out: &mut Vec<u8>, rows: usize) {
+    pub(super) fn put(&self, out: &mut Vec<u8>, rows: usize) {
         let (tag, len) = match &self.values {
             Values::Counts(counts) => (COUNTS, counts.len()),
             Values::Keys(keys) => (KEYS, keys.len()),
@@ -219,30 +234,38 @@ impl PartColumn {
         }
     }
 
-    fn read(reader: &mut Reader, rows: usize) -> Result<Self, Malformed> {
+    pub(super) fn read(reader: &mut Reader, rows: Stretch) -> Result<Self, Malformed> {
         let tag = reader.byte()?;
-        let present = if tag & NULLABLE == 0 { None } else { Some(read_set(reader, rows)?.0) };
-        let count = present.as_ref().map_or(rows, Bitmap::count);
+        let (present, wanted) = (tag & NULLABLE != 0).then(|| read_set(reader, rows)).transpose()?.unzip();
+        let wanted = wanted.unwrap_or(rows);
         let values = match tag & !NULLABLE {
-            COUNTS => Values::Counts(packed::read(reader, count)?),
-            KEYS => Values::Keys(read_around_mode(reader, count, |reader, _| keys::read(reader))?),
-            REALS => Values::Reals(bytemuck::cast_vec(read_around_mode(reader, count, packed::read)?)),
-            INTEGERS => Values::Integers(read_halves(reader, count)?),
-            DOUBLES => Values::Doubles(bytemuck::cast_vec(read_around_mode(reader, count, read_halves)?)),
-            DATES => Values::Dates(bytemuck::cast_vec(packed::read(reader, count)?)),
-            TIMESTAMPS => Values::Timestamps(read_halves(reader, count)?),
-            BOOLEANS => Values::Booleans(read_set(reader, count)?.0),
-            DECIMALS => read_decimals(reader, count)?,
+            COUNTS => Values::Counts(packed::read_some(reader, wanted)?),
+            KEYS => Values::Keys(read_around_mode(reader, wanted, read_keys)?),
+            REALS => Values::Reals(bytemuck::cast_vec(read_around_mode(reader, wanted, packed::read_some)?)),
+            INTEGERS => Values::Integers(read_halves(reader, wanted)?),
+            DOUBLES => Values::Doubles(bytemuck::cast_vec(read_around_mode(reader, wanted, read_halves)?)),
+            DATES => Values::Dates(bytemuck::cast_vec(packed::read_some(reader, wanted)?)),
+            TIMESTAMPS => Values::Timestamps(read_halves(reader, wanted)?),
+            BOOLEANS => Values::Booleans(read_set(reader, wanted)?.0),
+            DECIMALS => read_decimals(reader, wanted)?,
             _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
         Ok(Self { present, values })
     }
 }
 
-fn read_decimals(reader: &mut Reader, count: usize) -> Result<Values, Malformed> {
+fn read_keys(reader: &mut Reader, wanted: Stretch) -> Result<Vec<i64>, Malformed> {
+    let mut keys = keys::read(reader)?;
+    ensure(keys.len() == wanted.all, "a part's values are not as many as its rows")?;
+    keys.truncate(wanted.end);
+    keys.drain(..wanted.start);
+    Ok(keys)
+}
+
+fn read_decimals(reader: &mut Reader, wanted: Stretch) -> Result<Values, Malformed> {
     let [digits, scale] = [reader.byte()?, reader.byte()?];
     ensure((scale.max(1)..=decimal::MOST_DIGITS as u8).contains(&digits), "a decimal has no such precision")?;
-    let words = read_halves(reader, count)?.into_iter().zip(read_halves(reader, count)?);
+    let words = read_halves(reader, wanted)?.into_iter().zip(read_halves(reader, wanted)?);
     let signs_last = words.map(|(low, high)| u128::from(high as u64) << 64 | u128::from(low as u64));
     Ok(Values::Decimals(
         [digits, scale],
@@ -257,8 +280,8 @@ fn put_halves(out: &mut Vec<u8>, words: &[i64]) {
     }
 }
 
-fn read_halves(reader: &mut Reader, count: usize) -> Result<Vec<i64>, Malformed> {
-    let halves = packed::read(reader, count)?.into_iter().zip(packed::read(reader, count)?);
+fn read_halves(reader: &mut Reader, wanted: Stretch) -> Result<Vec<i64>, Malformed> {
+    let halves = packed::read_some(reader, wanted)?.into_iter().zip(packed::read_some(reader, wanted)?);
     Ok(halves.map(|(low, high)| i64::from(high) << 32 | i64::from(low)).collect())
 }
 
@@ -293,7 +316,9 @@ fn put_words(out: &mut Vec<u8>, words: &[u64]) {
     out.extend(words[full..end].iter().flat_map(|word| word.to_le_bytes()));
 }
 
-fn read_set(reader: &mut Reader, len: usize) -> Result<(Bitmap, usize), Malformed> {
+/// The `wanted` part of a set, and where its members are among all.
+fn read_set(reader: &mut Reader, wanted: Stretch) -> Result<(Bitmap, Stretch), Malformed> {
+    let len = wanted.all;
     let size = reader.count(len)?;
     let mut words = vec![0; len.div_ceil(64)];
     if is_sparse(size, len) {
@@ -316,7 +341,7 @@ fn read_set(reader: &mut Reader, len: usize) -> Result<(Bitmap, usize), Malforme
     }
     let set = Bitmap::from_words(words, len);
     ensure(set.count() == size, "a part's rows are not as many as it says")?;
-    Ok((set, size))
+    Ok(wanted.of_set(&set))
 }
 
 /// Appends the commonest value once (the giant component's name, a score of zero), then the rows that
@@ -345,17 +370,16 @@ fn put_around_mode<T: Copy + Ord>(out: &mut Vec<u8>, values: &[T], put: fn(&mut 
 
 fn read_around_mode<T: Copy>(
     reader: &mut Reader,
-    rows: usize,
-    read: fn(&mut Reader, usize) -> Result<Vec<T>, Malformed>,
+    rows: Stretch,
+    read: fn(&mut Reader, Stretch) -> Result<Vec<T>, Malformed>,
 ) -> Result<Vec<T>, Malformed> {
-    if rows == 0 {
+    if rows.all == 0 {
         return Ok(Vec::new());
     }
-    let (differs, count) = read_set(reader, rows)?;
-    let mode = read(reader, 1)?;
-    let rest = read(reader, count)?;
-    ensure(mode.len() == 1 && rest.len() == count, "a part's values are not as many as its rows")?;
-    let mut values = vec![mode[0]; rows];
+    let (differs, wanted) = read_set(reader, rows)?;
+    let mode = read(reader, Stretch::whole(1))?;
+    let rest = read(reader, wanted)?;
+    let mut values = vec![mode[0]; differs.len()];
     differs.iter().zip(rest).for_each(|(row, value)| values[row] = value);
     Ok(values)
 }

@@ -24,11 +24,13 @@ pub enum Series {
     Rows = 2,
     /// Which files the rows came from. No job needs that, so a snapshot is not lost with it.
     Origins = 3,
+    /// The blocks of its own segment, if it inherits others.
+    Blocks = 4,
 }
 
 impl Series {
     /// Every series.
-    pub const ALL: [Self; 4] = [Self::Ids, Self::Body, Self::Rows, Self::Origins];
+    pub const ALL: [Self; 5] = [Self::Ids, Self::Body, Self::Rows, Self::Origins, Self::Blocks];
 }
 
 /// One blob of a shard.
@@ -42,6 +44,8 @@ impl Piece {
     pub const IDS: Self = Self(1);
     /// The [`Topology`](crate::graph::Topology).
     pub const TOPOLOGY: Self = Self(2);
+    /// The [`Edits`](crate::graph::Edits), which a snapshot that inherits segments stores in the place of that.
+    pub const EDITS: Self = Self::TOPOLOGY;
     /// The [`Order`].
     pub const ORDER: Self = Self(3);
     const FIRST_CHUNK: u64 = 4;
@@ -53,10 +57,16 @@ impl Piece {
     /// The [`RowIndex`](crate::graph::RowIndex).
     pub const ROW_INDEX: Self = Self(1 << 48);
     const FIRST_ORIGINS: u64 = 1 << 49;
+    /// The topology of such a snapshot's own segment.
+    pub const BLOCKS: Self = Self(1 << 50);
+    /// The topology of all its segments together, which a load makes for its layout and does not store.
+    pub const MERGED: Self = Self(u64::MAX);
 
     /// Its series, and its number there.
     pub fn place(self) -> (Series, u64) {
-        if self.0 >= Self::FIRST_ORIGINS {
+        if self >= Self::BLOCKS {
+            (Series::Blocks, self.0 - Self::BLOCKS.0)
+        } else if self.0 >= Self::FIRST_ORIGINS {
             (Series::Origins, self.0 - Self::FIRST_ORIGINS)
         } else if self >= Self::ROW_INDEX {
             (Series::Rows, self.0 - Self::ROW_INDEX.0)
@@ -80,6 +90,12 @@ impl Piece {
     /// One chunk of one of a snapshot's `columns` [edge columns](crate::graph::decode_edge_column).
     pub fn edge_column(chunk: usize, column: usize, columns: usize) -> Self {
         Self(Self::row_starts(chunk, columns).0 + 1 + column as u64)
+    }
+
+    /// The chunk of the piece with this `number` among the rows, and its column unless it is the starts. The index has neither.
+    pub fn chunk_of_rows(number: u64, columns: usize) -> Option<(usize, Option<usize>)> {
+        let number = number.checked_sub(1)? as usize;
+        Some((number / (columns + 1), (number % (columns + 1)).checked_sub(1)))
     }
 
     /// One piece of the [destinations](crate::graph::decode_destinations) of the rows of its [splits](Self::SPLITS).

@@ -136,6 +136,14 @@ pub fn encode_edge_column(column: &Column) -> Vec<u8> {
     out
 }
 
+/// The same without compression, for a chunk that is not stored.
+pub fn encode_plain_edge_column(column: &Column) -> Vec<u8> {
+    let mut out = Vec::with_capacity(column.memory());
+    put_version(&mut out, SHARD);
+    column.put_uncompressed(&mut out);
+    out
+}
+
 /// The inverse of [`encode_edge_column`], for a column of this `kind` in a chunk of so many `rows`.
 pub fn decode_edge_column(bytes: &[u8], kind: Kind, rows: usize) -> Result<Column, Malformed> {
     Column::decompress(kind, rows, Reader::of_blob(bytes, SHARD)?.rest)

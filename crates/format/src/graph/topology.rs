@@ -12,8 +12,8 @@ use phantom_runtime::version::SHARD;
 
 use crate::graph::block::Way;
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
-use crate::graph::segment::Segment;
 use crate::graph::shard::{MAX_SHARD_VERTICES, ShardId};
+use crate::graph::strip::Strip;
 
 /// Every edge that touches one shard, in or out, still packed.
 ///
@@ -25,8 +25,8 @@ pub struct Topology {
     vertices: u32,
     bytes: Bytes,
     /// Of all blocks, each seen from this shard.
-    segments: Vec<Segment>,
-    /// Where each shard's block starts in `segments`, and where the last one ends.
+    strips: Vec<Strip>,
+    /// Where each shard's block starts in `strips`, and where the last one ends.
     offsets: Vec<usize>,
 }
 
@@ -94,7 +94,7 @@ impl Topology {
     ) -> Result<Self, Malformed> {
         let Header { shard, vertices, lengths, size } = Header::read(&bytes)?;
         let mut reader = Reader::new(&bytes[size..]);
-        let mut segments = Vec::new();
+        let mut strips = Vec::new();
         let mut offsets = vec![0];
         for (other, length) in lengths.into_iter().enumerate() {
             // The size of the other shard is not known here.
@@ -106,24 +106,24 @@ impl Topology {
                 None => bytes.slice_ref(reader.take(length)?),
             };
             ensure(block.len() == length, "a block has another length than its shard says")?;
-            for segment in Segment::split(&block, rows, columns)? {
-                segments.push(if other < shard.index() { segment.transposed() } else { segment });
+            for strip in Strip::split(&block, rows, columns)? {
+                strips.push(if other < shard.index() { strip.transposed() } else { strip });
             }
-            offsets.push(segments.len());
+            offsets.push(strips.len());
         }
         reader.finish()?;
-        Ok(Self { shard, vertices, bytes, segments, offsets })
+        Ok(Self { shard, vertices, bytes, strips, offsets })
     }
 
-    /// The same shard with other edges: for each shard in order, the segments of its block. It has no stored [bytes](Self::bytes).
-    pub fn with_blocks(&self, blocks: impl Iterator<Item = Vec<Segment>>) -> Self {
-        let mut segments = Vec::new();
+    /// The same shard with other edges: for each shard in order, the strips of its block. It has no stored [bytes](Self::bytes).
+    pub fn with_blocks(&self, blocks: impl Iterator<Item = Vec<Strip>>) -> Self {
+        let mut strips = Vec::new();
         let mut offsets = vec![0];
         for block in blocks {
-            segments.extend(block.into_iter().filter(|segment| segment.links() > 0));
-            offsets.push(segments.len());
+            strips.extend(block.into_iter().filter(|strip| strip.links() > 0));
+            offsets.push(strips.len());
         }
-        Self { bytes: Bytes::new(), segments, offsets, ..*self }
+        Self { bytes: Bytes::new(), strips, offsets, ..*self }
     }
 
     /// Which shard this is.
@@ -148,12 +148,12 @@ impl Topology {
 
     /// How many times [`links`](Self::links) will call its visitor.
     pub fn link_count(&self, other: ShardId) -> usize {
-        self.segments(other).iter().map(Segment::links).sum()
+        self.strips(other).iter().map(Strip::links).sum()
     }
 
     /// The block between the two shards, in pieces that together visit what [`links`](Self::links) does.
-    pub fn segments(&self, other: ShardId) -> &[Segment] {
-        &self.segments[self.offsets[other.index()]..self.offsets[other.index() + 1]]
+    pub fn strips(&self, other: ShardId) -> &[Strip] {
+        &self.strips[self.offsets[other.index()]..self.offsets[other.index() + 1]]
     }
 
     /// Calls `visit(index here, index in other, way)` for each linked pair between the two shards.
@@ -162,20 +162,20 @@ impl Topology {
     /// index. In a shard's own block a pair is visited once, with the smaller index first.
     #[inline]
     pub fn links(&self, other: ShardId, mut visit: impl FnMut(u32, u32, Way)) {
-        for segment in self.segments(other) {
-            segment.visit(|batch| batch.iter().for_each(|(here, there, way)| visit(here, there, way)));
+        for strip in self.strips(other) {
+            strip.visit(|batch| batch.iter().for_each(|(here, there, way)| visit(here, there, way)));
         }
     }
 
     /// Calls `visit(index here, index in other, whether it leaves here)` for each directed edge between the two shards.
     /// Both shards see the same order, which is that of the block's stored rows.
     pub fn edges(&self, other: ShardId, visit: impl FnMut(u32, u32, bool)) {
-        self.edges_in(other, 0..self.segments(other).len(), visit);
+        self.edges_in(other, 0..self.strips(other).len(), visit);
     }
 
-    /// The same for some of the block's [`segments`](Self::segments).
+    /// The same for some of the block's [`strips`](Self::strips).
     #[inline]
-    pub fn edges_in(&self, other: ShardId, segments: Range<usize>, mut visit: impl FnMut(u32, u32, bool)) {
+    pub fn edges_in(&self, other: ShardId, strips: Range<usize>, mut visit: impl FnMut(u32, u32, bool)) {
         let is_row_here = self.shard <= other;
         let mut visit_link = |(here, there, way): (u32, u32, Way)| {
             if way == Way::Both {
@@ -186,8 +186,8 @@ impl Topology {
                 visit(here, there, way.has_out());
             }
         };
-        for segment in &self.segments(other)[segments] {
-            segment.visit(|batch| batch.iter().for_each(&mut visit_link));
+        for strip in &self.strips(other)[strips] {
+            strip.visit(|batch| batch.iter().for_each(&mut visit_link));
         }
     }
 }

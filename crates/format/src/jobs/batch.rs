@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 
-use crate::jobs::{Job, MissingSources, uses};
+use crate::jobs::{Isolated, Job, MissingSources, uses};
 
 /// One job of a batch file.
 #[derive(Clone, Debug, PartialEq)]
@@ -123,7 +123,8 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
         }
     }
     if !(value["sources"].is_array() || value["sources"].is_null()) {
-        return Err("`sources` must be a list of ids, such as [42]".to_owned());
+        let weights = if value["sources"].is_object() { "; they all weigh the same" } else { "" };
+        return Err(format!("`sources` must be a list of ids, such as [42]{weights}"));
     }
     let mut sources = value["sources"].as_array().into_iter().flatten();
     if let Some(source) = sources.find(|source| !source.is_i64() && !source.is_string()) {
@@ -135,6 +136,9 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     if !value["missing_sources"].is_null() && MissingSources::deserialize(&value["missing_sources"]).is_err()
     {
         return Err(r#"`missing_sources` must be "fail" or "skip""#.to_owned());
+    }
+    if !value["isolated"].is_null() && Isolated::deserialize(&value["isolated"]).is_err() {
+        return Err(r#"`isolated` must be "keep" or "drop""#.to_owned());
     }
     if value.get("used").is_some() {
         return Err("unknown field `used`; did you mean `uses`?".to_owned());
@@ -195,6 +199,7 @@ mod tests {
             (r#""where":"x""#, "algorithm"),
             (r#""algorithm":"cc","where":7"#, "`where`"),
             (r#""algorithm":"bfs","sources":[1],"sources_where":"id = 1""#, "not both"),
+            (r#""algorithm":"cc","isolated":true"#, r#"`isolated` must be "keep" or "drop""#),
             (r#""algorithm":"cc","uses":["a"]"#, "`uses` must be an object"),
             (r#""algorithm":"cc","uses":{"a\n":"a"}"#, "cannot be an alias"),
             (r#""algorithm":"cc","uses":{"c":-1}"#, "a job's id"),

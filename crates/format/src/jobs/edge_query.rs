@@ -9,6 +9,13 @@ pub struct EdgeQuery {
     pub wanted: Wanted,
 }
 
+impl EdgeQuery {
+    /// Which edges have a row that passes a job's `edge_where`.
+    pub fn presence_in(job: &super::Job) -> Self {
+        Self { filter: job.edge_where.clone(), wanted: Wanted::Presence }
+    }
+}
+
 /// What is made of an edge's passing rows. An edge that has none has no value.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Wanted {

@@ -1,6 +1,7 @@
 //! Values that an algorithm reads from the vertices' columns, and the form in which it is given them.
 
 use super::numbers::Numbers;
+use super::purpose::Purpose;
 use super::totals::Function;
 
 /// An expression that an algorithm wants evaluated for each vertex, or for each edge.
@@ -33,41 +34,6 @@ impl OverRows {
     /// For how many vertices of its peers a node keeps records and totals at a time, if it holds the rows of so many edges.
     pub fn far_ends_at_once(edges: u64) -> u64 {
         (edges / 8).max(1 << 12)
-    }
-}
-
-/// What is wanted of a [`Measure`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Purpose {
-    /// Its [`Number`](super::Number), which is a float.
-    Number,
-    /// A number that is never rounded, to be added. The [type](Measured::numbers) of its values is its own.
-    Sum,
-    /// The same of a number or a time, for the least or the greatest.
-    Extreme,
-    /// A float, for the standard deviation.
-    Spread,
-    /// Only whether that is NULL, so it may be of any type.
-    Presence,
-    /// Two words that are equal only for equal values, or [`Measured::NO_KEY`] for NULL. Its text is a column's name.
-    Key,
-    /// Whether it is true. It reads only a row's own columns.
-    Condition,
-    /// As [`Sum`](Self::Sum), for a number that reads only a row's own columns, and must be finite and not negative.
-    Weight,
-}
-
-impl Purpose {
-    /// Whether its values keep their type, and are not made floats.
-    #[inline]
-    pub fn is_exact(self) -> bool {
-        matches!(self, Self::Sum | Self::Extreme | Self::Weight)
-    }
-
-    /// The most words that one of its values takes.
-    #[inline]
-    pub(super) fn term_words(self) -> usize {
-        1 + usize::from(self.is_exact())
     }
 }
 
@@ -123,7 +89,7 @@ impl Measure {
         }
         let terms = ["self", "other"].map(|end| self.text.matches(end).take(Self::MOST_TERMS).count());
         match (self.purpose, terms) {
-            (Purpose::Key, _) => Measured::NO_KEY.len(),
+            (Purpose::Key | Purpose::Label, _) => Measured::NO_KEY.len(),
             (_, [own, other]) if self.is_of_edges && own > 0 && other > 0 => {
                 2 + Self::WIDEST_TERM * (own + other)
             }

@@ -6,6 +6,7 @@ mod batch;
 mod edge_query;
 mod measure;
 mod numbers;
+mod purpose;
 mod share;
 mod sources;
 mod tallies;
@@ -19,8 +20,9 @@ use serde::{Deserialize, Serialize};
 
 pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
 pub use edge_query::{EdgeQuery, Wanted};
-pub use measure::{End, Measure, Measured, OverRows, Purpose};
+pub use measure::{End, Measure, Measured, OverRows};
 pub use numbers::{Cell, Number, Numbers, Units};
+pub use purpose::Purpose;
 pub use share::Share;
 pub use sources::SourceList;
 pub use tallies::Tallies;
@@ -56,6 +58,16 @@ pub enum MissingSources {
     Skip,
 }
 
+/// What a job does about a vertex that has no passing row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Isolated {
+    /// It is in the job's graph.
+    Keep,
+    /// It is left out, as if by the job's `where`.
+    Drop,
+}
+
 /// One line of a batch. It serialises as that line, so it needs a self-describing format.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Job {
@@ -72,6 +84,9 @@ pub struct Job {
     /// A SQL boolean over edge columns, `src` and `dst`; the job's graph has the edges of which any row passes it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub edge_where: Option<String>,
+    /// Whether a vertex with no passing row is in the job's graph. By default it is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub isolated: Option<Isolated>,
     /// The vertices that the algorithm starts from, if it takes any.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sources: Option<SourceList>,
@@ -113,6 +128,11 @@ impl Job {
     /// Whether it leaves out the sources that are not in its graph.
     pub fn skips_missing_sources(&self) -> bool {
         self.missing_sources == Some(MissingSources::Skip)
+    }
+
+    /// Whether it leaves out the vertices that have no passing row.
+    pub fn drops_isolated(&self) -> bool {
+        self.isolated == Some(Isolated::Drop)
     }
 
     /// Whether it says where to start, in either way.

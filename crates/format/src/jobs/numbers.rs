@@ -119,7 +119,12 @@ impl Numbers {
     pub fn first_bad_weight(self, words: &[u64]) -> Option<usize> {
         match self {
             Self::Floats | Self::Singles => {
-                words.iter().position(|&it| !(0.0..f64::INFINITY).contains(&f64::from_bits(it)))
+                let is_bad = |&word: &u64| !(0.0..f64::INFINITY).contains(&f64::from_bits(word));
+                // A search that may end early is not done in vectors.
+                words
+                    .iter()
+                    .fold(false, |any, word| any | is_bad(word))
+                    .then(|| words.iter().position(is_bad))?
             }
             _ => words.as_chunks().0.iter().position(|&it| Units(it).get().is_none_or(|units| units < 0)),
         }

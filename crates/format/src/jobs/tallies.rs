@@ -5,8 +5,8 @@ use std::hint::select_unpredictable;
 
 use phantom_runtime::varint;
 
-use super::measure::Purpose;
 use super::numbers::{Number, Numbers};
+use super::purpose::Purpose;
 use super::totals::{Fold, Totals};
 
 /// A plain sum of fewer floats than this is off by under 1e-11 of their sizes.

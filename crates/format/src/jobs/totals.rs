@@ -3,8 +3,8 @@
 use arrow_buffer::i256;
 use bytemuck::{Pod, Zeroable};
 
-use super::measure::Purpose;
 use super::numbers::{Cell, Number, Numbers, Units};
+use super::purpose::Purpose;
 use crate::columns::decimal::USUAL_DIGITS;
 
 /// What [`Totals`] keep of their numbers, beside how many there are. The state of no number is all zeros.
@@ -19,11 +19,14 @@ pub enum Fold {
     /// The same of [`Units`], in two words each.
     ExactExtremes,
     /// The mean of some floats, what rounding has taken from it, and the root of the sum of their squared distances from it.
-    /// They merge as in Chan, Golub and LeVeque (1983).
+    /// All are in units of [`SPREAD_UNIT`], and merge as in Chan, Golub and LeVeque (1983).
     Spread,
 }
 
 type State = [u64; 4];
+
+/// In these units, neither the distance between two floats overflows, nor the root for any number of them.
+const SPREAD_UNIT: f64 = (1u64 << 32) as f64;
 
 impl Fold {
     /// In the order of their numbers.
@@ -51,7 +54,8 @@ impl Fold {
     pub(super) fn state_of(self, term: &[u64]) -> Option<State> {
         let units = || Units([term[0], term[1]]).get();
         Some(match self {
-            Self::Sum | Self::Spread => [Number(term[0]).get()?.to_bits(), 0, 0, 0],
+            Self::Sum => [Number(term[0]).get()?.to_bits(), 0, 0, 0],
+            Self::Spread => [(Number(term[0]).get()? / SPREAD_UNIT).to_bits(), 0, 0, 0],
             Self::ExactSum => [term[0], term[1], (units()? >> 127) as u64, 0],
             Self::Extremes => Number(term[0]).get().map(rank_of).map(|rank| [rank, !rank, 0, 0])?,
             Self::ExactExtremes => units().map(|it| (it ^ i128::MIN) as u128).map(|it| split([it, !it]))?,
@@ -88,7 +92,8 @@ fn merge_spreads(states: [State; 2], [count, other_count]: [f64; 2]) -> State {
     let (mean, lost) = two_sum(mean, lost + gap * share);
     let between = gap * (count * share).sqrt();
     let squares = root * root + other_root * other_root + between * between;
-    let root = if squares.is_finite() { squares.sqrt() } else { root.hypot(other_root).hypot(between) };
+    let is_in_range = squares.is_normal() || root + other_root + between.abs() == 0.0;
+    let root = if is_in_range { squares.sqrt() } else { root.hypot(other_root).hypot(between) };
     [mean, lost, root, 0.0].map(f64::to_bits)
 }
 
@@ -157,6 +162,20 @@ impl Totals {
         }
     }
 
+    /// Those of so many zeros.
+    #[inline]
+    pub fn of_zeros(rows: u64) -> Self {
+        Self::new(Fold::Sum, rows, 0, [0; 4])
+    }
+
+    /// Those of one number.
+    #[inline(always)]
+    pub fn of_one(fold: Fold, term: Cell) -> Self {
+        let term = &term[..fold.term_words()];
+        let state = fold.state_of(term);
+        Self::counted(fold, term, state.is_some().into(), state.unwrap_or_default())
+    }
+
     /// It is inlined so that each fold has a loop of its own.
     #[inline(always)]
     fn folding(fold: Fold, terms: &[u64]) -> Self {
@@ -173,6 +192,17 @@ impl Totals {
     /// So few floats lose too little in rounding to be worth keeping.
     #[inline]
     fn adding(terms: &[u64]) -> Self {
+        // A NULL and an overflow are NaNs, so a finite sum has met neither.
+        let (fours, rest) = terms.as_chunks::<4>();
+        let sums = fours
+            .iter()
+            .fold([0.0; 4], |sums, terms| std::array::from_fn(|at| sums[at] + f64::from_bits(terms[at])));
+        let sum = rest
+            .iter()
+            .fold((sums[0] + sums[1]) + (sums[2] + sums[3]), |sum, &term| sum + f64::from_bits(term));
+        if sum.is_finite() {
+            return Self::new(Fold::Sum, terms.len() as u64, 0, [sum.to_bits(), 0, 0, 0]);
+        }
         let mut sum = 0.0;
         let mut count = 0;
         for &term in terms {
@@ -210,7 +240,12 @@ impl Totals {
     /// Those of the numbers of both.
     #[inline]
     pub fn plus(self, other: Self) -> Self {
-        let fold = Fold::ALL[((self.rows_and_fold | other.rows_and_fold) >> ROW_BITS) as usize];
+        self.plus_by(Fold::ALL[((self.rows_and_fold | other.rows_and_fold) >> ROW_BITS) as usize], other)
+    }
+
+    /// The same, for a caller that knows their fold.
+    #[inline(always)]
+    pub fn plus_by(self, fold: Fold, other: Self) -> Self {
         let state = fold.merge([self.state, other.state], [self.count(), other.count()]);
         Self::new(fold, self.rows() + other.rows(), self.nulls.saturating_add(other.nulls), state)
     }
@@ -331,7 +366,7 @@ impl Function {
             Self::Deviation => {
                 let [mean, _, root, _] = totals.state.map(f64::from_bits);
                 let is_defined = mean.is_finite() && root.is_finite();
-                float(if is_defined { root / ((count - 1) as f64).sqrt() } else { f64::NAN })
+                float(if is_defined { root / ((count - 1) as f64).sqrt() * SPREAD_UNIT } else { f64::NAN })
             }
         }
     }
@@ -394,6 +429,11 @@ mod tests {
         let deviation = float(Function::Deviation, Fold::Spread, rising);
         assert!((deviation - (count * (count + 1.0) / 12f64).sqrt() / 8.0).abs() < 1e-3, "{deviation}");
         assert!((float(Function::Deviation, Fold::Spread, [-1e200, 0.0, 1e200]) / 1e200 - 1.0).abs() < 1e-12);
+        for most in [f64::MAX, 1e-200] {
+            let deviation =
+                float(Function::Deviation, Fold::Spread, [-most, most].into_iter().chain([0.0; 7]));
+            assert!((deviation / most - 0.5).abs() < 1e-12, "{deviation}");
+        }
         assert!(float(Function::Deviation, Fold::Spread, [1.0, f64::INFINITY]).is_nan());
     }
 }

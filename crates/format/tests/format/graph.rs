@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use phantom_format::columns::{Bitmap, Value};
+use phantom_format::columns::{Bitmap, Column, Value};
 use phantom_format::graph::*;
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -98,6 +98,39 @@ proptest! {
     #[test]
     fn a_part_comes_back_unchanged(part in part()) {
         prop_assert_eq!(Part::decode(&part.encode())?, part);
+    }
+
+    #[test]
+    fn each_row_of_a_part_is_the_same_when_it_is_read_alone(part in part()) {
+        let bytes = part.encode();
+        let (has_row, columns) = part.into_columns();
+        let mut rows = 0..;
+        for index in 0..has_row.len() {
+            let cell = |it: &ResultColumn, row| (it.column.take([Some(row)]).encode(), it.holds_keys, it.precision);
+            let row = has_row.get(index).then(|| rows.next()).flatten();
+            let expected = row.map(|row| Vec::from_iter(columns.iter().map(|it| cell(it, row))));
+            let alone = Part::decode_row(&bytes, index)?.map(|columns| columns.iter().map(|it| cell(it, 0)).collect());
+            prop_assert_eq!(alone, expected);
+        }
+        prop_assert!(Part::decode_row(&bytes, has_row.len()).is_err());
+    }
+
+    #[test]
+    fn batches_come_back_unchanged_and_damaged_ones_are_refused_or_whole(
+        parts in vec(part(), 1..4),
+        damage in vec((0usize..40, any::<u8>()), 1..4),
+    ) {
+        let batches = Vec::from_iter(parts.into_iter().map(|Part { rows, columns }| {
+            let ids = RowColumn::Plain(Column::texts(rows.iter().map(|row| row.to_string())), Some([40, 2]));
+            RowBatch { rows: rows.count(), columns: columns.into_iter().map(RowColumn::Packed).chain([ids]).collect() }
+        }));
+        let piece = Vec::from_iter(batches.iter().flat_map(RowBatch::encode));
+        prop_assert_eq!(RowBatch::all_in(&piece).collect::<Result<Vec<_>, _>>()?, batches);
+        prop_assert!(RowBatch::all_in(&piece[..piece.len() - 1]).any(|batch| batch.is_err()));
+        for batch in RowBatch::all_in(&damaged(piece, &damage)).flatten() {
+            let (rows, names) = (batch.rows, vec![String::new(); batch.columns.len()]);
+            prop_assert!(batch.into_table(&names)?.1.iter().all(|column| column.len() == rows));
+        }
     }
 
     #[test]

@@ -11,6 +11,20 @@ use phantom_runtime::version::{NODE_FOLDER, OUTPUT, SHARD};
 const ADVICE: &str = "the stored bytes or their version have changed; follow docs/formats.md";
 
 #[test]
+fn edits_are_read_as_they_were_first_stored() {
+    use phantom_format::graph::{BlockEdits, Edits, Moves};
+    let moves = [Moves(vec![(7, 2), (9, 0)]), Moves::default()];
+    let edits = Edits(vec![vec![BlockEdits { dead_edges: vec![5], dead_rows: vec![1, 4], moves }]]);
+    let plain = [1, 1, 1, 5, 0, 0, 0, 0, 0, 0, 0, 2, 1, 2, 2, 7, 1, 2, 0, 0];
+    // Another Zstandard may compress them otherwise, so this is a frame with one block that is not compressed.
+    let stored = [&[0x80, 0, 3, 0x28, 0xb5, 0x2f, 0xfd, 0x20, 20, 20 << 3 | 1, 0, 0][..], &plain].concat();
+    assert_eq!(Edits::decode(&stored, 1), Ok(edits.clone()));
+    assert_eq!(Edits::decode(&edits.encode(), 1), Ok(edits));
+    assert!(Edits::decode(&stored, 2).is_err());
+    assert!((0..stored.len()).all(|length| Edits::decode(&stored[..length], 1).is_err()));
+}
+
+#[test]
 fn shards_are_encoded_as_their_version_says() {
     let edges: Vec<_> = (0..400).map(|i| (i % 7 * (i % 13), i * i % 101)).collect();
     let mut bytes = Vec::new();

@@ -115,8 +115,13 @@ impl<'a> RowChunks<'a> {
                 turns.map(|turn| shards.spread_over_nodes(turn)).filter(|&other| other != shard).collect()
             }
         };
-        let open =
-            |other| Some(OpenBlock { other, lists: vec![self.rows.block(local, other)?], links: Vec::new() });
+        let open = |other| {
+            Some(OpenBlock {
+                other,
+                lists: vec![self.rows.block(self.loader, local, other)?],
+                links: Vec::new(),
+            })
+        };
         let values = Batch::new(self.loader.source.edge_fields());
         Some(Series {
             local,

@@ -6,9 +6,9 @@
 use std::hint::select_unpredictable;
 
 use phantom_bsp::{Error, Outbox, Result, Sorter, sort_words};
-use phantom_format::graph::{Link, ShardId, Way, holder};
+use phantom_format::graph::{Link, ShardId, Way, hash_of_key, holder};
 
-use crate::budget::Portion;
+use super::held::HeldLists;
 use crate::edges::Ends;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
@@ -25,23 +25,30 @@ pub struct BlockEdges<'a> {
     pair_bits: u32,
     /// For a shard's own block, and for its others. Each has as many bins as the second has parts.
     formats: [WordFormat; 2],
+    /// Whether they stay in their lists when they are taken.
+    pub(super) are_kept: bool,
 }
 
 impl<'a> BlockEdges<'a> {
-    /// This node is going to send so many `edges`.
+    /// This node is going to send so many `edges`. Those that come to it are added to what is `held`.
     pub async fn new(
         loader: &'a Loader,
         rounds: &mut Rounds,
         numbering: &Numbering,
         edges: u64,
+        held: &mut HeldLists,
     ) -> Result<Self> {
         let shards = loader.shards.count();
         let index_bits = bits_for((0..shards).map(|shard| numbering.size(shard)).max().unwrap_or(0));
         let pair_bits = bits_for(shards.div_ceil(2));
         let formats = [0, pair_bits]
             .map(|bits| WordFormat::new(bits + index_bits, index_bits + 1 + loader.origins.bits()));
-        let sorter = words::sorter(loader, rounds, 2 * formats[1].parts(), edges, Portion::Edges).await?;
-        Ok(Self { loader, sorter, index_bits, pair_bits, formats })
+        let bins = 2 * formats[1].parts();
+        let sorter = words::sorter(loader, rounds, bins, edges, held.lists.clone(), held.band_bits).await?;
+        let has_same_bands = held.band_bits == Some(sorter.band_bits());
+        held.retain(|_| has_same_bands);
+        held.band_bits = Some(sorter.band_bits());
+        Ok(Self { loader, sorter, index_bits, pair_bits, formats, are_kept: false })
     }
 
     /// Sends edges to their holders. The numbers of `ends` are indices.
@@ -76,19 +83,24 @@ impl<'a> BlockEdges<'a> {
         1 + self.bands(1).min(1 << self.pair_bits)
     }
 
-    /// Removes one group's edges, and calls `finished` with the other shard and the sorted links of each of its blocks.
+    /// The group that a shard packs at some `turn`. Its own block is first, being by far the largest if vertices were placed.
+    pub(super) fn group_at(&self, shard: usize, turn: usize) -> usize {
+        turn.checked_sub(1).map_or(0, |turn| 1 + scattered(shard, turn, self.groups() - 1))
+    }
+
+    /// Takes one group's edges, and calls `finished` with the other shard and the sorted links of each of its blocks.
     /// If origins are tracked, an edge has a link for each that gives it, and `finished` gets those too.
     pub(super) fn take(
         &self,
         local: usize,
         group: usize,
-        mut finished: impl FnMut(usize, Vec<Link>, Vec<u8>) -> Result<()>,
+        mut finished: impl FnMut(usize, Vec<Link>, Vec<u16>) -> Result<()>,
     ) -> Result<()> {
         let shard = ShardId(self.loader.shards.local()[local] as u32);
         let kind = usize::from(group > 0);
         let each = self.bands(1) / (self.groups() - 1);
         let bands = if group == 0 { 0..self.bands(0) } else { (group - 1) * each..group * each };
-        let mut finish = |pair: u32, links: &mut Vec<Link>, origins: &mut Vec<u8>| {
+        let mut finish = |pair: u32, links: &mut Vec<Link>, origins: &mut Vec<u16>| {
             if links.is_empty() {
                 return Ok(());
             }
@@ -128,7 +140,8 @@ impl<'a> BlockEdges<'a> {
                 let (same, later) = rest.split_at(rest.partition_point(|&word| pair_of(word) == open_pair));
                 links.extend(same.iter().map(link));
                 if self.loader.origins.are_tracked() {
-                    let origin = |&word: &u64| (format.unpack(part, word).1 & ((1 << origin_bits) - 1)) as u8;
+                    let origin =
+                        |&word: &u64| (format.unpack(part, word).1 & ((1 << origin_bits) - 1)) as u16;
                     origins.extend(same.iter().map(origin));
                 }
                 rest = later;
@@ -155,7 +168,7 @@ impl<'a> BlockEdges<'a> {
         let mut merge_at = FIRST_MERGE;
         words.clear();
         // One pair may be most of the input, so memory must follow the distinct edges and not the rows.
-        self.sorter.take(local, bin, band, words, |words| {
+        self.sorter.take(local, bin, band, self.are_kept, words, |words| {
             if words.len() > merge_at {
                 sort_words(words, spare);
                 words.dedup();
@@ -165,5 +178,32 @@ impl<'a> BlockEdges<'a> {
         sort_words(words, spare);
         words.dedup();
         Ok(())
+    }
+}
+
+/// A shard's own order of so many `groups`, which is a power of two. A group's blocks go to a few neighbouring shards, so if all
+/// took them in one order, the whole cluster would send to one node at a time.
+fn scattered(shard: usize, turn: usize, groups: usize) -> usize {
+    let first = hash_of_key(shard as i64) as usize % groups;
+    (first + turn * ((groups * 34 / 55) | 1)) % groups
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    #[test]
+    fn a_shard_packs_every_group_once_and_no_node_gets_the_blocks_of_many_shards_at_one_turn() {
+        for groups in [1, 2, 8, 256] {
+            let order = BTreeSet::from_iter((0..groups).map(|turn| scattered(7, turn, groups)));
+            assert!(order.into_iter().eq(0..groups));
+        }
+        for turn in 0..256 {
+            let mut senders = [0; 128];
+            (0..1024).for_each(|shard| senders[scattered(shard, turn, 256) / 2] += 1);
+            assert!(senders.iter().all(|&count| count <= 3 * 8));
+        }
     }
 }

@@ -14,6 +14,7 @@ use super::chunks::RowChunks;
 use super::edges::BlockEdges;
 use super::shuffle::Held;
 use crate::budget::Portion;
+use crate::inherit::Inherited;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
 use crate::origins::{OpenOrigins, OriginPieces};
@@ -38,20 +39,24 @@ struct Arrivals {
     links: u64,
 }
 
-/// Stores the topology of this node's shards, and their edge columns.
+/// Stores the topology of this node's shards, and their edge columns. What it returns counts the `inherited` segments too.
 pub async fn store(
     loader: &Loader,
     rounds: &mut Rounds,
     numbering: &Numbering,
     held: Held<'_>,
     origins: &OriginPieces<'_>,
+    inherited: Option<&Inherited<'_>>,
 ) -> Result<Packed> {
     let received = loader.budget.spill_buffer(Portion::Blocks);
     let nothing = Arrivals { sizes: vec![0; loader.shards.count()], links: 0 };
-    let row_ends = match &held {
+    let mut row_ends = match &held {
         Held::Edges(_) => vec![0; loader.shards.count()],
         Held::Rows(rows) => rows.ends_by_shard(loader),
     };
+    if let (Held::Rows(_), Some(inherited)) = (&held, inherited) {
+        row_ends.iter_mut().zip(&inherited.row_ends).for_each(|(ends, more)| *ends += more);
+    }
     let round = PackBlocks {
         loader,
         origins,
@@ -73,17 +78,23 @@ pub async fn store(
         Work::Rows(chunks) => chunks.finish().await?,
     }
     let arrivals = Vec::from_iter(arrivals.into_iter().map(Mutex::into_inner));
-    store_topologies(loader, numbering, &received, &arrivals).await?;
+    let merged = store_topologies(loader, numbering, &received, &arrivals, inherited).await?;
+    if inherited.is_some() {
+        let links = merged.iter().map(|&[links, _]| links).collect();
+        return Ok(Packed { distinct_edges: merged.iter().map(|&[_, edges]| edges).sum(), links, row_ends });
+    }
     let links = arrivals.iter().map(|arrivals| arrivals.links).collect();
     Ok(Packed { distinct_edges: distinct_edges.into_inner(), links, row_ends })
 }
 
+/// Returns what [merging](Inherited::merge) has counted, if there is anything to merge with.
 async fn store_topologies(
     loader: &Loader,
     numbering: &Numbering,
     received: &SpillBuffer,
     arrivals: &[Arrivals],
-) -> Result<()> {
+    inherited: Option<&Inherited<'_>>,
+) -> Result<Vec<[u64; 2]>> {
     let largest = arrivals.iter().map(|arrivals| arrivals.sizes.iter().sum()).max().unwrap_or(0).max(1);
     let affordable = loader.budget.of(Portion::Topology) / largest;
     if affordable == 0 {
@@ -99,17 +110,24 @@ async fn store_topologies(
             topology[ranges[other].clone()].copy_from_slice(frame.bytes()?);
             Ok(())
         })?;
-        loader.output.push(id, Piece::TOPOLOGY, topology);
-        Ok(())
+        Ok((local, topology))
     };
     // Joining copies the blocks. Doing a quarter of the shards at a time keeps most blocks from being held twice.
     let at_once = loader.local_shards().div_ceil(4).max(loader.workers.threads()).min(affordable);
+    let mut merged = Vec::new();
     for some in Vec::from_iter(0..loader.local_shards()).chunks(at_once) {
         loader.workers.release_memory_if_much();
-        loader.workers.map(some, join_blocks).into_iter().collect::<Result<()>>()?;
+        let joined = loader.workers.map(some, join_blocks).into_iter().collect::<Result<Vec<_>>>()?;
+        if let Some(inherited) = inherited {
+            merged.extend(inherited.merge(numbering, joined).await?);
+            continue;
+        }
+        for (local, topology) in joined {
+            loader.output.push(ShardId(loader.shards.local()[local] as u32), Piece::TOPOLOGY, topology);
+        }
         loader.output.flush().await?;
     }
-    Ok(())
+    Ok(merged)
 }
 
 enum Work<'a> {
@@ -165,9 +183,9 @@ impl Round for PackBlocks<'_> {
         let Some(task) = tasks.next() else { return Ok(false) };
         let local = task % shards.local().len();
         let shard = shards.local()[local];
-        // Each shard begins with the block within itself, which is by far its largest if vertices were placed.
+        let group = edges.group_at(shard, task / shards.local().len());
         let mut open = OpenOrigins::default();
-        edges.take(local, task / shards.local().len(), |other, links, origins| {
+        edges.take(local, group, |other, links, origins| {
             self.origins.add_block(&mut open, [local, other], &links, &origins);
             self.send_block(outbox, shard, other, links)
         })?;

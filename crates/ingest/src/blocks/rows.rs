@@ -4,15 +4,19 @@
 //! A block that is too large to sort in memory is first divided at a sample of its links, as in a sample sort. The rows
 //! of a sampled link need no sorting and may be cut anywhere, so one pair of vertices may have any number.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Frame, FrameReader, Result, SpillBuffer, sort_words};
 use phantom_format::columns::Column;
 use phantom_format::graph::{Link, Way};
 
-use super::shuffle::{Unsorted, link};
+use super::held::{HeldLists, Size};
+use super::unsorted::{Unsorted, link};
 use crate::budget::Portion;
 use crate::loader::Loader;
 use crate::values::{Batch, write_values};
@@ -29,7 +33,9 @@ const MOST_SPLITTERS: usize = 64;
 const SAMPLES: usize = 16 * MOST_SPLITTERS;
 
 pub struct BlockRows {
-    blocks: SpillBuffer,
+    blocks: Arc<SpillBuffer>,
+    /// Whether rows stay in those lists when they are taken.
+    pub(super) are_kept: bool,
     /// By local shard and other shard.
     sizes: Vec<Mutex<Vec<Size>>>,
     /// What large blocks have been divided into.
@@ -37,13 +43,6 @@ pub struct BlockRows {
     part_count: AtomicU64,
     /// The most memory in which one thread sorts.
     affordable: usize,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Size {
-    rows: usize,
-    /// The memory that sorting them takes.
-    bytes: usize,
 }
 
 /// A list of rows of one block, in no order. Each frame has their links' rows, their links' columns with the
@@ -59,7 +58,7 @@ pub struct List {
 /// Some rows of one block. Each has the link of its own edge, so none goes both ways.
 pub struct Rows {
     pub links: Vec<Link>,
-    pub origins: Vec<u8>,
+    pub origins: Vec<u16>,
     pub columns: Vec<Column>,
 }
 
@@ -73,13 +72,16 @@ impl Size {
 }
 
 impl BlockRows {
-    pub fn new(loader: &Loader) -> Self {
-        let of_shard = |_| Mutex::new(vec![Size::default(); loader.shards.count()]);
+    /// Rows are added to those that are `held`.
+    pub fn new(loader: &Loader, held: &HeldLists) -> Self {
+        let empty = || vec![Size::default(); loader.shards.count()];
+        let of_shard = |shard| Mutex::new(held.whole.get(shard).cloned().unwrap_or_else(empty));
         // The other half is for the block's distinct links.
         let affordable = loader.budget.of(Portion::Topology) / loader.workers.threads() / 2;
         Self {
-            blocks: loader.budget.spill_buffer(Portion::Edges),
-            sizes: (0..loader.local_shards()).map(of_shard).collect(),
+            blocks: held.lists.clone(),
+            are_kept: false,
+            sizes: loader.shards.local().iter().map(of_shard).collect(),
             parts: loader.budget.spill_buffer(Portion::Small),
             part_count: AtomicU64::new(0),
             affordable: affordable.min(MOST_SORTED_BYTES),
@@ -96,13 +98,18 @@ impl BlockRows {
             let chosen = blocks.get(other);
             let link = |&row: &u32| link(shard.cmp(&other), rows.near[row as usize], rows.far[row as usize]);
             let links = Vec::from_iter(chosen.iter().map(link));
-            let origins = chosen.iter().map(|&row| rows.origins[row as usize] as u8);
+            let origins = chosen.iter().map(|&row| rows.origins[row as usize] as u16);
             frame.clear();
             frame = write_values(write_links(frame, &links, origins), &values, chosen.iter().copied());
             self.sizes[local].lock()[other].add(links.len(), values.len(), &frame);
-            self.blocks.put(self.name(local, other), &frame)?;
+            self.blocks.put(loader.shards.list(local, other), &frame)?;
         }
         Ok(())
+    }
+
+    /// By shard and other shard.
+    pub(super) fn sizes(&self, loader: &Loader) -> BTreeMap<usize, Vec<Size>> {
+        loader.shards.local().iter().zip(&self.sizes).map(|(&shard, it)| (shard, it.lock().clone())).collect()
     }
 
     /// For each shard, how many ends of these rows are in it.
@@ -118,10 +125,10 @@ impl BlockRows {
     }
 
     /// The rows of one block, if it has any and this shard holds it.
-    pub fn block(&self, local: usize, other: usize) -> Option<List> {
+    pub fn block(&self, loader: &Loader, local: usize, other: usize) -> Option<List> {
         let size = self.sizes[local].lock()[other];
         (size.rows > 0).then(|| List {
-            name: self.name(local, other),
+            name: loader.shards.list(local, other),
             size,
             is_part: false,
             has_one_link: false,
@@ -136,7 +143,7 @@ impl BlockRows {
                 continue;
             }
             let mut gathered = Gathered::new(loader, list.size.rows);
-            self.buffer_of(list).take(list.name, |frame| gathered.read(frame))?;
+            self.take(list, |frame| gathered.read(frame))?;
             return Ok(Some(gathered.sorted()));
         }
         Ok(None)
@@ -165,7 +172,7 @@ impl BlockRows {
             Ok(())
         };
         let mut gathered = Gathered::new(loader, 0);
-        self.buffer_of(list).take(list.name, |frame| {
+        self.take(list, |frame| {
             gathered.read(frame)?;
             // A quarter, since the frames that come of them are read again, and must not be large.
             if BYTES_A_ROW * gathered.links.len() + COPIES_OF_VALUES * gathered.values.memory()
@@ -215,8 +222,8 @@ impl BlockRows {
         if list.is_part { &self.parts } else { &self.blocks }
     }
 
-    fn name(&self, local: usize, other: usize) -> u64 {
-        (other * self.sizes.len() + local) as u64
+    fn take(&self, list: List, visit: impl FnMut(&mut FrameReader) -> Result<()>) -> Result<()> {
+        self.buffer_of(list).read_or_take(list.name, self.are_kept && !list.is_part, visit)
     }
 }
 
@@ -232,7 +239,7 @@ impl Rows {
     }
 }
 
-fn write_links(frame: Frame, links: &[Link], origins: impl ExactSizeIterator<Item = u8> + Clone) -> Frame {
+fn write_links(frame: Frame, links: &[Link], origins: impl ExactSizeIterator<Item = u16> + Clone) -> Frame {
     frame
         .numbers(links.iter().map(|link| link.row()))
         .numbers(links.iter().map(column_and_way))
@@ -270,7 +277,7 @@ fn order_of(links: &[Link]) -> Vec<u32> {
 /// The rows of some frames.
 struct Gathered {
     links: Vec<Link>,
-    origins: Vec<u8>,
+    origins: Vec<u16>,
     values: Batch,
 }
 
@@ -286,7 +293,7 @@ impl Gathered {
             Link::new(row as u32, column as u32 / 2, if column % 2 == 0 { Way::Out } else { Way::In })
         };
         self.links.extend(rows.iter().zip(frame.numbers()?).map(link));
-        self.origins.extend(frame.numbers()?.into_iter().map(|origin| origin as u8));
+        self.origins.extend(frame.numbers()?.into_iter().map(|origin| origin as u16));
         self.values.read(frame, rows.len())
     }
 

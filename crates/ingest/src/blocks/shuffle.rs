@@ -3,24 +3,27 @@
 //! Edges with columns are sorted twice, each time in batches large enough that the headers of the pieces cost little: by holder on
 //! the node that sends them, and by block on the node that receives them.
 
-use std::cmp::Ordering;
 use std::hint::select_unpredictable;
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result};
+use phantom_bsp::{Buckets, Error, Frame, FrameReader, Outbox, Result, Turns};
 use phantom_format::columns::Column;
-use phantom_format::graph::{Link, ShardId, Way, holder};
+use phantom_format::graph::{ShardId, holder};
 
 use super::edges::BlockEdges;
+use super::held::HeldLists;
 use super::rows::BlockRows;
+use super::unsorted::Unsorted;
 use crate::budget::Portion;
+use crate::edges::located::SectionValues;
 use crate::edges::{Ends, batch_bytes, batch_size};
-use crate::ends::{EndValues, SectionValues};
+use crate::ends::EndValues;
 use crate::loader::{Loader, Rounds};
 use crate::numbering::Numbering;
-use crate::values::{Batch, write_values};
+use crate::values::write_values;
 
 const PROGRESS: Range<f64> = 0.6..0.7;
 
@@ -31,90 +34,98 @@ pub enum Held<'a> {
     Rows(BlockRows),
 }
 
-/// The near ends of some edges, the shards and indices of their far ends, and their columns. A near end is its
-/// index times two, plus one if it is the target.
-pub(super) struct Unsorted {
-    pub near: Vec<u32>,
-    pub far_shards: Vec<u32>,
-    pub far: Vec<u32>,
-    pub origins: Vec<u32>,
-    pub values: Batch,
-}
-
-impl Unsorted {
-    fn with_capacity(loader: &Loader, edges: usize) -> Self {
-        let room = || Vec::with_capacity(edges);
-        Self {
-            near: room(),
-            far_shards: room(),
-            far: room(),
-            origins: room(),
-            values: Batch::new(loader.source.edge_fields()),
+impl Held<'_> {
+    /// Has packing leave the edges in their [lists](HeldLists).
+    pub fn keep(&mut self) {
+        match self {
+            Self::Edges(edges) => edges.are_kept = true,
+            Self::Rows(rows) => rows.are_kept = true,
         }
     }
 }
 
-/// The link of an edge in a block whose holder and other shard are in this `shard_order`.
-#[inline]
-pub(super) fn link(shard_order: Ordering, near_end: u32, far: u32) -> Link {
-    let near = near_end / 2;
-    // A link's row is its end in the lesser shard or, within one shard, its lesser index.
-    let near_is_row = shard_order.then(near.cmp(&far)) == Ordering::Less;
-    let near_is_source = near_end.is_multiple_of(2);
-    let way = select_unpredictable(near_is_row == near_is_source, Way::Out, Way::In);
-    select_unpredictable(near_is_row, Link::new(near, far, way), Link::new(far, near, way))
-}
-
-/// Returns the edges that this node's shards hold, and how many of those that it read lie within one shard.
-/// `locate` gives an end's shard and index from its hash shard and its value.
+/// Returns the edges that this node's shards hold, and how many of those that it read lie within one shard. The shards that have
+/// all of theirs in `held` are sent none. `locate` gives an end's shard and index from its hash shard and its value.
 pub async fn shuffle<'a>(
     loader: &'a Loader,
     rounds: &mut Rounds,
     numbering: &Numbering,
     mut ends: EndValues<'_>,
     locate: impl Fn(u32, u32) -> (u32, u32) + Sync,
+    held: &mut HeldLists,
 ) -> Result<(Held<'a>, u64)> {
+    let read = ends.edges;
+    let bare = match loader.source.edge_fields() {
+        [] => Some(BlockEdges::new(loader, rounds, numbering, read.rows(), held).await?),
+        _ => None,
+    };
+    let lacking = held.lacking(loader, rounds).await?;
+    let do_all_lack = !lacking.contains(&false);
     let inside = AtomicU64::new(0);
-    let locate_all = |mut ends: Ends, values: &SectionValues| {
+    let outgoing = |batch: usize, mut ends: Ends, values: &SectionValues| {
         values.look_up(&mut ends);
         for (shard, number) in ends.shards.iter_mut().zip(&mut ends.numbers) {
             (*shard, *number) = locate(*shard, *number);
         }
         inside.fetch_add(ends.edges().filter(|[(from, _), (to, _)]| from == to).count() as u64, Relaxed);
-        ends
+        let all = Outgoing { ends, origins: read.origins(batch)?, columns: read.columns(loader, batch)? };
+        Ok(if do_all_lack { all } else { all.only_to(&lacking) })
     };
-    if !loader.source.edge_fields().is_empty() {
-        let rows = shuffle_rows(loader, rounds, ends, locate_all).await?;
+    let Some(edges) = bare else {
+        let rows = shuffle_rows(loader, rounds, ends, BlockRows::new(loader, held), outgoing).await?;
+        held.whole = rows.sizes(loader);
         return Ok((Held::Rows(rows), inside.into_inner()));
-    }
-    let read = ends.edges;
-    let edges = BlockEdges::new(loader, rounds, numbering, ends.edges.rows()).await?;
+    };
     let send = |batch, ends, values: &SectionValues, outbox: &Outbox| {
-        edges.send(outbox, &locate_all(ends, values), &read.origins(batch)?)
+        let Outgoing { ends, origins, .. } = outgoing(batch, ends, values)?;
+        edges.send(outbox, &ends, &origins)
     };
     ends.exchange(loader, rounds, PROGRESS, send, |_, message| edges.sorter.receive(message)).await?;
     drop(ends);
     edges.sorter.finish(rounds).await?;
+    held.whole = loader.shards.local().iter().map(|&shard| (shard, Vec::new())).collect();
     Ok((Held::Edges(edges), inside.into_inner()))
+}
+
+/// Some edges that are about to be sent. The numbers of their ends are indices.
+struct Outgoing {
+    ends: Ends,
+    /// Empty unless track is kept of those.
+    origins: Vec<u32>,
+    columns: Vec<Column>,
+}
+
+impl Outgoing {
+    fn holders(&self) -> Vec<u32> {
+        self.ends.edges().map(|[(from, _), (to, _)]| holder(ShardId(from), ShardId(to)).0).collect()
+    }
+
+    /// Those whose holders are `lacking`.
+    fn only_to(self, lacking: &[bool]) -> Self {
+        let holders = self.holders();
+        let rows =
+            Vec::from_iter((0..holders.len() as u32).filter(|&row| lacking[holders[row as usize] as usize]));
+        let pick = |list: &[u32]| {
+            let halves = list.chunks(holders.len());
+            halves.flat_map(|half| rows.iter().map(|&row| half[row as usize])).collect()
+        };
+        let ends = Ends { shards: pick(&self.ends.shards), numbers: pick(&self.ends.numbers) };
+        let origins = pick(&self.origins);
+        let rows = rows.into();
+        Self { ends, origins, columns: self.columns.iter().map(|column| column.take_rows(&rows)).collect() }
+    }
 }
 
 async fn shuffle_rows(
     loader: &Loader,
     rounds: &mut Rounds,
     mut ends: EndValues<'_>,
-    locate_all: impl Fn(Ends, &SectionValues) -> Ends + Sync,
+    rows: BlockRows,
+    outgoing: impl Fn(usize, Ends, &SectionValues) -> Result<Outgoing> + Sync,
 ) -> Result<BlockRows> {
-    let edges = ends.edges;
     let send = |batch: usize, ends: Ends, values: &SectionValues, outbox: &Outbox| {
-        send_to_holders(
-            loader,
-            &locate_all(ends, values),
-            &edges.origins(batch)?,
-            &edges.columns(loader, batch)?,
-            outbox,
-        )
+        send_to_holders(loader, &outgoing(batch, ends, values)?, outbox)
     };
-    let rows = BlockRows::new(loader);
     let add = |local: usize, unsorted: Unsorted| rows.add(loader, local, unsorted);
     let inboxes =
         Vec::from_iter((0..loader.local_shards()).map(|_| Mutex::new(Unsorted::with_capacity(loader, 0))));
@@ -142,22 +153,15 @@ async fn shuffle_rows(
         drop(inbox);
         add(local, full)
     };
-    ends.exchange(loader, rounds, PROGRESS, send, receive).await?;
+    ends.exchange(loader, rounds, PROGRESS, send, Turns::of(receive)).await?;
     let add_rest = |(local, inbox): (usize, Mutex<Unsorted>)| add(local, inbox.into_inner());
     loader.workers.map(inboxes.into_iter().enumerate(), add_rest).into_iter().collect::<Result<()>>()?;
     Ok(rows)
 }
 
-/// The numbers of `ends` are indices.
-fn send_to_holders(
-    loader: &Loader,
-    ends: &Ends,
-    origins: &[u32],
-    columns: &[Column],
-    outbox: &Outbox,
-) -> Result<()> {
-    let holder = |[(from, _), (to, _)]: [(u32, u32); 2]| holder(ShardId(from), ShardId(to)).0;
-    let holders = Vec::from_iter(ends.edges().map(holder));
+fn send_to_holders(loader: &Loader, outgoing: &Outgoing, outbox: &Outbox) -> Result<()> {
+    let Outgoing { ends, origins, columns } = outgoing;
+    let holders = outgoing.holders();
     let edges = ends.edges().zip(&holders).map(|([(from, source), (to, target)], &holder)| {
         select_unpredictable(holder == from, [2 * source, to, target], [2 * target + 1, from, source])
     });

@@ -1,11 +1,12 @@
 //! Numbers the distinct keys of one section of edges, for all of a node's threads at once.
 
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Result};
 
-use super::{Ends, batch_size};
+use super::{Ends, batch_size, batches_in_hand};
 use crate::budget::Portion;
 use crate::ids::{IdTable, KeyTable};
 use crate::loader::Loader;
@@ -16,6 +17,9 @@ const MOST_KEYS: usize = 1 << 31;
 
 /// A string of this many bytes takes as much memory as a key does, with the room that each has to grow.
 const STRING_BYTES_A_KEY: usize = 24;
+
+/// How long a thread with nothing else to do waits before it tries a table again.
+const PAUSE: Duration = Duration::from_micros(50);
 
 pub struct Dictionary {
     /// By hash shard. A key's count is how many of the section's edges it has.
@@ -38,7 +42,7 @@ impl Dictionary {
         // Tables that are full before they grow hold more, and a key that two sections have travels twice.
         let if_planned =
             if loader.source.has_text_ids() { 0 } else { KeyTable::planned_keys_within(memory) / 8 * 7 };
-        let in_hand = 4 * batch_size(loader) * loader.workers.threads();
+        let in_hand = 4 * batch_size(loader) * batches_in_hand(loader) * loader.workers.threads();
         let (most_keys, room) = match keys.min(if_planned) {
             planned if planned > if_grown + in_hand => (planned - in_hand, planned),
             _ => (if_grown, keys.min(if_grown)),
@@ -57,7 +61,15 @@ impl Dictionary {
 
     /// Returns the ghost of each of `keys`, and counts so many `edges` for each time that it occurs.
     /// If ids are strings, those are hash keys, and `strings` has the id of each. Otherwise it is empty.
-    pub fn encode(&self, loader: &Loader, keys: &[i64], strings: &[&[u8]], edges: u32) -> Result<Ends> {
+    ///
+    /// While another thread keeps a table, this one does other work `meanwhile`, for as long as that returns true.
+    pub fn encode(
+        &self,
+        loader: &Loader,
+        (keys, strings): (&[i64], &[&[u8]]),
+        edges: u32,
+        mut meanwhile: impl FnMut() -> Result<bool>,
+    ) -> Result<Ends> {
         let shards = self.tables.len();
         let hash_shards = Vec::from_iter(keys.iter().map(|&key| loader.hash_shard(key) as u32));
         let by_shard = Buckets::new(shards, &hash_shards, keys.iter().copied());
@@ -82,14 +94,22 @@ impl Dictionary {
         };
 
         let first = self.first_table.fetch_add(shards / loader.workers.threads() + 1, Relaxed);
-        let mut busy = Vec::new();
-        for shard in (0..shards).map(|turn| (first + turn) % shards) {
-            match self.tables[shard].try_lock() {
-                Some(mut table) => add(shard, &mut table)?,
-                None => busy.push(shard),
+        let mut busy = Vec::from_iter((0..shards).map(|turn| (first + turn) % shards));
+        for attempt in 0.. {
+            for shard in std::mem::take(&mut busy) {
+                match self.tables[shard].try_lock() {
+                    Some(mut table) => add(shard, &mut table)?,
+                    None => busy.push(shard),
+                }
+            }
+            if busy.is_empty() {
+                break;
+            }
+            // A thread that slept on the lock could be handed it, and would keep it until its core had been woken.
+            if attempt > 0 && !meanwhile()? {
+                std::thread::sleep(PAUSE);
             }
         }
-        busy.into_iter().try_for_each(|shard| add(shard, &mut self.tables[shard].lock()))?;
         self.keys.fetch_add(new_keys, Relaxed);
 
         let mut cursors = Vec::from_iter((0..shards).map(|shard| by_shard.start(shard)));

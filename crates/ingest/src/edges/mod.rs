@@ -6,8 +6,8 @@
 //!
 //! None of this depends on which nodes take part, so it outlasts an attempt at the load: see [`saved`](crate::saved).
 
-mod carrying;
 mod dictionary;
+pub mod located;
 mod read;
 mod sharing;
 mod sorted;
@@ -16,12 +16,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
+use parking_lot::Mutex;
 use phantom_bsp::{Error, Frame, FrameReader, Result, SpillBuffer};
 use phantom_format::columns::Column;
 
-use self::carrying::Carried;
-pub use self::carrying::Relay;
 use self::dictionary::Dictionary;
+use self::located::Located;
 use crate::budget::Portion;
 use crate::ids::IdList;
 use crate::loader::Loader;
@@ -33,6 +33,9 @@ use crate::values::{Batch, write_values};
 /// A batch has about this many edges for each shard, or more if there are few shards.
 const EDGES_A_SHARD: usize = 32;
 const SMALLEST_BATCH: usize = 32 << 10;
+
+const MOST_IN_HAND: usize = 4;
+const BYTES_A_BATCH_IN_HAND: usize = 64 << 20;
 
 /// Edges are kept on a disk that has this many times their size free once they are all on it. Two copies of a shard take
 /// about as much as they do, and a hub's shard more.
@@ -51,16 +54,28 @@ pub fn batch_bytes(loader: &Loader) -> usize {
     (loader.budget.of(Portion::Threads) / loader.workers.threads() / 16).clamp(1 << 20, 16 << 20)
 }
 
+/// How many batches a thread may hold while it reads.
+fn batches_in_hand(loader: &Loader) -> usize {
+    (loader.budget.of(Portion::Threads) / loader.workers.threads() / BYTES_A_BATCH_IN_HAND)
+        .clamp(1, MOST_IN_HAND)
+}
+
 pub struct Edges {
     /// A list for each batch of edges.
     lists: SpillBuffer,
     /// The same for their columns, if any are kept. They are not needed until the edges go to their blocks.
     columns: Option<SpillBuffer>,
-    /// A list for each section and hash shard. They are absent if they were given up once they had been registered.
-    ghosts: Option<SpillBuffer>,
+    /// A list for each section and hash shard.
+    ghosts: SpillBuffer,
+    /// The lists of the sections before this one were given up once they had been registered.
+    first_listed: usize,
+    /// Where the ghosts of the first sections have gone.
+    located: Mutex<Vec<Located>>,
     shards: usize,
     pub sections: Vec<Section>,
     sorted_sections: BTreeSet<usize>,
+    /// How many of the open section's ghosts are listed in order of hash.
+    in_order_of_hash: AtomicU64,
     /// The dictionary of the section that is being read.
     open: Option<Dictionary>,
     batches: AtomicUsize,
@@ -70,7 +85,6 @@ pub struct Edges {
     rows: AtomicU64,
     self_loops: AtomicU64,
     pub findings: Findings,
-    carried: Option<Carried>,
     /// How many steps have begun and not succeeded. One that failed may have lost some edges.
     unfinished_steps: AtomicUsize,
 }
@@ -99,6 +113,8 @@ pub struct Section {
     /// How many ghosts it has in each hash shard.
     pub ghosts: Vec<usize>,
     pub batches: Range<usize>,
+    /// How many of its ghosts could be looked up by prefix.
+    pub in_order_of_hash: u64,
 }
 
 impl Edges {
@@ -108,10 +124,13 @@ impl Edges {
         Self {
             lists: buffer(),
             columns: has_columns.then(buffer),
-            ghosts: Some(loader.budget.spill_buffer(Portion::Ghosts)),
+            ghosts: loader.budget.spill_buffer(Portion::Ghosts),
+            first_listed: 0,
+            located: Mutex::default(),
             shards: loader.shards.count(),
             sections: Vec::new(),
             sorted_sections: BTreeSet::new(),
+            in_order_of_hash: AtomicU64::new(0),
             open: None,
             batches: AtomicUsize::new(0),
             splits: BTreeSet::new(),
@@ -119,7 +138,6 @@ impl Edges {
             rows: AtomicU64::new(0),
             self_loops: AtomicU64::new(0),
             findings: Findings::new(loader),
-            carried: None,
             unfinished_steps: AtomicUsize::new(0),
         }
     }
@@ -132,14 +150,14 @@ impl Edges {
     /// Whether a later attempt can go on from these edges.
     pub fn can_be_resumed_by(&self, loader: &Loader) -> bool {
         self.unfinished_steps.load(Relaxed) == 0
-            && self.ghosts.is_some()
+            && self.first_listed <= self.located_sections()
             && self.has_shards_of(loader)
             && self.splits.is_subset(&loader.splits(Table::Edges).collect())
     }
 
-    /// How many rows have been read or carried, with repeats and self-loops.
+    /// How many rows have been read, with repeats and self-loops.
     pub fn rows(&self) -> u64 {
-        self.rows.load(Relaxed) + self.carried.as_ref().map_or(0, |carried| carried.rows.load(Relaxed))
+        self.rows.load(Relaxed)
     }
 
     /// How many of those were dropped as self-loops.
@@ -191,36 +209,49 @@ impl Edges {
         mut visit: impl FnMut(usize, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let visit = |frame: &mut FrameReader| visit(frame.value()?, frame.bytes()?);
-        self.step(|| self.ghosts().read(self.ghost_list(section, shard), visit))
+        self.step(|| self.ghosts.read(self.ghost_list(section, shard), visit))
     }
 
     /// Moves everything to disk.
     pub fn spill(&self) -> Result<()> {
-        self.step(|| self.buffers().try_for_each(SpillBuffer::spill))
+        self.step(|| self.spill_locations().and_then(|()| self.buffers().try_for_each(SpillBuffer::spill)))
     }
 
     pub fn memory(&self) -> usize {
-        self.buffers().map(SpillBuffer::memory).sum()
+        self.buffers().map(SpillBuffer::memory).sum::<usize>() + self.memory_of_locations()
     }
 
-    /// Whether another attempt could use these edges, and this one has the disk to keep them beside its shards.
-    pub fn are_worth_keeping(&self, loader: &Loader) -> bool {
-        let in_memory = self.memory() as u64;
-        let size = in_memory + self.buffers().map(SpillBuffer::disk_bytes).sum::<u64>();
-        let has_room =
-            loader.budget.free_disk().is_none_or(|free| free >= in_memory + FREE_DISK_FACTOR * size);
+    /// Whether another attempt could use these edges, and this one has the disk to keep them and `more` bytes beside its shards.
+    pub fn are_worth_keeping(&self, loader: &Loader, more: u64) -> bool {
+        self.can_be_kept(loader, self.memory() as u64 + FREE_DISK_FACTOR * self.size() + more)
+    }
+
+    /// The same until the edges have reached their blocks, while little else needs the disk.
+    pub fn are_worth_keeping_until_placed(&self, loader: &Loader) -> bool {
+        self.can_be_kept(loader, self.size())
+    }
+
+    /// Their ends' locations stand in for the ghosts' ids, and are not counted beside them.
+    fn size(&self) -> u64 {
+        self.buffers().map(|buffer| buffer.memory() as u64 + buffer.disk_bytes()).sum()
+    }
+
+    fn can_be_kept(&self, loader: &Loader, least_free_disk: u64) -> bool {
+        let has_room = loader.budget.free_disk().is_none_or(|free| free >= least_free_disk);
         // No attempt can follow the loss of the only node.
         loader.nodes > 1 && self.can_be_resumed_by(loader) && has_room
     }
 
-    /// Frees the ghosts' keys, which have been registered. No other attempt can then go on from these edges.
-    pub fn forget_ghosts(&mut self) {
-        self.ghosts = None;
+    /// Frees the ghosts' keys, which have been registered. Another attempt can then go on from these edges only if they are [located].
+    pub fn forget_ghosts(&mut self, loader: &Loader) {
+        self.ghosts = loader.budget.spill_buffer(Portion::Ghosts);
+        self.first_listed = self.sections.len();
     }
 
     /// Frees everything but the findings, once the edges have been shuffled.
     pub fn forget(&mut self, loader: &Loader) {
-        self.findings = std::mem::replace(self, Self { ghosts: None, ..Self::new(loader) }).findings;
+        self.findings =
+            std::mem::replace(self, Self { first_listed: usize::MAX, ..Self::new(loader) }).findings;
     }
 
     fn put_batch(&self, Ends { shards, numbers }: &Ends, origins: &[u32], columns: &[Column]) -> Result<()> {
@@ -236,11 +267,7 @@ impl Edges {
     }
 
     fn buffers(&self) -> impl Iterator<Item = &SpillBuffer> {
-        [&self.lists, self.findings.buffer()].into_iter().chain(&self.columns).chain(&self.ghosts)
-    }
-
-    fn ghosts(&self) -> &SpillBuffer {
-        self.ghosts.as_ref().expect("they are kept until they have been registered")
+        [&self.lists, self.findings.buffer(), &self.ghosts].into_iter().chain(&self.columns)
     }
 
     fn step<T>(&self, step: impl FnOnce() -> Result<T>) -> Result<T> {

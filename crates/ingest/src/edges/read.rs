@@ -10,7 +10,7 @@ use phantom_format::columns::Column;
 use phantom_tables::{Chunk, Ids};
 
 use super::dictionary::Dictionary;
-use super::{Edges, Section, batch_bytes, batch_size};
+use super::{Edges, Section, batch_bytes, batch_size, batches_in_hand};
 use crate::columns::WriteColumns;
 use crate::ids::{IdList, IdTable};
 use crate::loader::{Loader, Rounds};
@@ -23,6 +23,9 @@ const PROGRESS: Range<f64> = 0.2..EDGES_READ;
 
 /// The second deal goes by the pace that nodes have shown, and the third mends what that left.
 const MOST_DEALS: usize = 3;
+
+/// A thread reads no more batches than this while one waits, so that it soon sees when it is to stop.
+const MOST_MEANWHILE: usize = 2;
 
 /// So many keys and their counts fit in one of the exchange's batches.
 pub(super) const GHOSTS_A_FRAME: usize = 2560;
@@ -78,15 +81,24 @@ impl Edges {
 
     fn close_section(&mut self, loader: &Loader) -> Result<()> {
         let tables = self.open.take().expect("a section is open").into_tables().enumerate();
-        let is_sorted = loader.nodes > 1 && !loader.source.has_text_ids();
+        let is_sorted =
+            loader.nodes > 1 && (!loader.source.has_text_ids() || loader.source.rows_of(Table::Vertices) > 0);
         let put = |(shard, table)| match table {
-            IdTable::Int(table) if is_sorted => table.with_entries(|entries| self.put_sorted(shard, entries)),
+            IdTable::Int(table) if is_sorted => {
+                table.with_entries(|entries| self.put_sorted(loader, shard, entries))
+            }
+            table if is_sorted => {
+                let (ids, counts) = table.into_lists();
+                self.put_sorted_strings(shard, &ids.into(), &counts)
+            }
             table => self.put_ghosts(shard, table),
         };
         let ghosts = self.step(|| loader.workers.map(tables, put).into_iter().collect())?;
         self.sorted_sections.extend(is_sorted.then_some(self.sections.len()));
         let first_batch = self.sections.last().map_or(0, |section| section.batches.end);
-        self.sections.push(Section { ghosts, batches: first_batch..self.batches.load(Relaxed) });
+        let batches = first_batch..self.batches.load(Relaxed);
+        let in_order_of_hash = std::mem::take(self.in_order_of_hash.get_mut());
+        self.sections.push(Section { ghosts, batches, in_order_of_hash });
         Ok(())
     }
 
@@ -101,7 +113,7 @@ impl Edges {
                 Ids::Int(keys) => Frame::default().numbers(keys[ordinals].iter().copied()),
                 Ids::Text(strings) => Frame::default().strings(ordinals.map(|ordinal| strings.get(ordinal))),
             };
-            self.ghosts().put(list, &Frame::new(first).bytes(&lists.skewed(counts)))?;
+            self.ghosts.put(list, &Frame::new(first).bytes(&lists.skewed(counts)))?;
         }
         Ok(ids.len())
     }
@@ -139,9 +151,12 @@ impl ReadSection<'_> {
         }
     }
 
-    /// Returns false if there was nothing to read.
-    fn read_batch(&self) -> Result<bool> {
+    /// Returns false if there was nothing to read. The thread has so many batches `in_hand` already.
+    fn read_batch(&self, in_hand: usize) -> Result<bool> {
         let loader = self.loader;
+        if self.dictionary.is_full() || self.call.is_made.load(Relaxed) {
+            return Ok(false);
+        }
         let mut sources = Vec::new();
         let mut targets = Vec::new();
         let mut values = Batch::new(loader.source.edge_fields());
@@ -166,6 +181,14 @@ impl ReadSection<'_> {
         self.edges.rows.fetch_add(rows as u64, Relaxed);
         loader.output.note_edges(self.edges.rows());
 
+        // The thread that keeps a table may have been stalled, and would soon have all others waiting.
+        let mut turns = 0..MOST_MEANWHILE;
+        let may_hold_more = in_hand + 1 < batches_in_hand(loader);
+        let mut meanwhile = || {
+            let may_go_on = may_hold_more && turns.next().is_some() && !loader.input.should_give_way();
+            Ok(may_go_on && self.read_batch(in_hand + 1)?)
+        };
+
         // A self-loop is dropped, but its vertex exists all the same.
         let mut ends = Borrowed::of(&sources, 2 * rows);
         let mut targets = Borrowed::of(&targets, rows);
@@ -173,7 +196,7 @@ impl ReadSection<'_> {
         let (looped, looped_origins) = remove_self_loops(&mut ends, &mut targets, &mut origins, &mut columns);
         if !looped.keys.is_empty() {
             self.edges.self_loops.fetch_add(looped.keys.len() as u64, Relaxed);
-            self.dictionary.encode(loader, &looped.keys, &looped.strings, 0)?;
+            self.dictionary.encode(loader, (&looped.keys, &looped.strings), 0, &mut meanwhile)?;
         }
         if !looped_origins.is_empty() {
             self.edges.findings.count_loops(&looped_origins);
@@ -184,7 +207,7 @@ impl ReadSection<'_> {
         ends.keys.extend(targets.keys);
         ends.strings.extend(targets.strings);
         if !ends.keys.is_empty() {
-            let ends = self.dictionary.encode(loader, &ends.keys, &ends.strings, 1)?;
+            let ends = self.dictionary.encode(loader, (&ends.keys, &ends.strings), 1, meanwhile)?;
             self.edges.put_batch(&ends, &origins, &columns)?;
         }
         Ok(true)
@@ -256,11 +279,8 @@ impl Round for ReadSection<'_> {
         if call.may_ask && !edges.reader.has_unopened() && !call.is_made.swap(true, Relaxed) {
             outbox.alert_others();
         }
-        if self.dictionary.is_full() || call.is_made.load(Relaxed) {
-            return Ok(false);
-        }
         loader.output.report_progress(PROGRESS, edges.reader.progress());
-        edges.step(|| self.read_batch())
+        edges.step(|| self.read_batch(0))
     }
 
     fn consume(&self, _: usize, _: &mut FrameReader) -> Result<()> {

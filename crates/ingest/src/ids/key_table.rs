@@ -146,6 +146,12 @@ impl KeyTable {
         (keys, counts)
     }
 
+    pub fn add_counts(&mut self, by_ordinal: &[u32]) {
+        for entry in self.cells.iter_mut().filter(|cell| !cell.is_vacant()) {
+            entry.add(by_ordinal.get(entry.ordinal() as usize).copied().unwrap_or(0));
+        }
+    }
+
     /// Gives up the table, and lends `work` its entries where they are.
     pub fn with_entries<T>(mut self, work: impl FnOnce(&mut [KeyEntry]) -> T) -> T {
         let cells = &mut self.cells[..];

@@ -5,6 +5,7 @@
 
 mod key_order;
 mod key_table;
+mod prefixes;
 mod string_table;
 
 use phantom_bsp::{Frame, FrameReader, Result};
@@ -15,6 +16,7 @@ use phantom_tables::Ids;
 
 pub use self::key_order::KeyOrder;
 pub use self::key_table::{KeyEntry, KeyTable};
+pub use self::prefixes::{PrefixIndex, Shortener, draw_secret};
 use self::string_table::{StringTable, hash_key};
 use crate::columns::{ReadColumns, WriteColumns};
 use crate::loader::Loader;
@@ -72,6 +74,12 @@ impl IdList {
             None => frame.numbers(rows.map(|row| self.hash_keys[row])),
             Some(strings) => frame.strings(rows.map(|row| strings.get(row))),
         }
+    }
+
+    /// Adds `more` of the same kind.
+    pub fn append(&mut self, more: Self) {
+        self.hash_keys.extend(more.hash_keys);
+        self.strings.iter_mut().zip(more.strings).for_each(|(strings, more)| strings.append(&more));
     }
 
     pub fn len(&self) -> usize {
@@ -151,6 +159,32 @@ impl IdTable {
         match self {
             Self::Int(table) => table.find(&ids.hash_keys, visit),
             Self::Text(table) => table.find(&ids.hash_keys, |row| ids.string(row), visit),
+        }
+    }
+
+    /// Calls `visit` with each id's hash key, its string if it has one, and its ordinal.
+    pub fn for_each(&self, mut visit: impl FnMut(i64, Option<&[u8]>, u32)) {
+        match self {
+            Self::Int(table) => table.entries().for_each(|entry| visit(entry.key, None, entry.ordinal())),
+            Self::Text(table) => {
+                table.strings().zip(0..).for_each(|(it, ordinal)| visit(hash_key(it), Some(it), ordinal))
+            }
+        }
+    }
+
+    /// In no particular order. The key of a string's entry means nothing.
+    pub fn entries(&self) -> impl Iterator<Item = KeyEntry> {
+        match self {
+            Self::Int(table) => table.entries(),
+            Self::Text(table) => table.table.entries(),
+        }
+    }
+
+    /// Adds to the counts of the first ids.
+    pub fn add_counts(&mut self, by_ordinal: &[u32]) {
+        match self {
+            Self::Int(table) => table.add_counts(by_ordinal),
+            Self::Text(table) => table.table.add_counts(by_ordinal),
         }
     }
 

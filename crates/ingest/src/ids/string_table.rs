@@ -19,7 +19,7 @@ pub fn hash_key(string: &[u8]) -> i64 {
 }
 
 pub struct StringTable {
-    table: KeyTable,
+    pub(super) table: KeyTable,
     /// In order of ordinal.
     bytes: Pages<u8>,
     used: usize,
@@ -92,18 +92,18 @@ impl StringTable {
         }
     }
 
+    /// In order of ordinal.
+    pub fn strings(&self) -> impl Iterator<Item = &[u8]> {
+        strings_in(&self.bytes[..self.used])
+    }
+
     /// The strings and their counts, each in order of ordinal.
     pub fn by_ordinal(self) -> (Strings, Vec<u32>) {
         let mut counts = vec![0; self.len()];
         self.table.entries().for_each(|entry| counts[entry.ordinal() as usize] = entry.count);
         drop(self.table);
         let mut strings = Strings::with_capacity(counts.len(), self.used - LENGTH_BYTES * counts.len());
-        let mut offset = 0;
-        while offset < self.used {
-            let string = string_at(&self.bytes, offset as i64);
-            strings.push(string);
-            offset += LENGTH_BYTES + string.len();
-        }
+        strings_in(&self.bytes[..self.used]).for_each(|string| strings.push(string));
         (strings, counts)
     }
 
@@ -174,6 +174,14 @@ impl StringTable {
         rest.copy_from_slice(string);
         offset
     }
+}
+
+fn strings_in(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let string = (!bytes.is_empty()).then(|| string_at(bytes, 0))?;
+        bytes = &bytes[LENGTH_BYTES + string.len()..];
+        Some(string)
+    })
 }
 
 #[inline]

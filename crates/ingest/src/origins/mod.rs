@@ -1,63 +1,25 @@
 //! Keeps track of the *origin* of every row of edges, which is the run of files that it came from.
 //!
-//! A later load can then [carry](crate::carried) the rows of unchanged files over from this snapshot's blocks. Origins travel in
+//! A later load can then [inherit](crate::inherit) this one's segment, and tell which of its rows are dead. Origins travel in
 //! the low bits of their edges, and are stored by the blocks' holders. A generated graph has none, and pays nothing.
 
 mod record;
 mod store;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Frame, Reduce, Result, SpillBuffer};
-use phantom_tables::{Contents, Extents};
 use serde::{Deserialize, Serialize};
 
 pub use self::record::OriginRecord;
 pub use self::store::{OpenOrigins, OriginPieces};
 use crate::budget::Portion;
-use crate::carried::Carry;
 use crate::ids::IdList;
 use crate::loader::{Loader, Rounds};
+use crate::records::origins::Tally;
 use crate::source::Table;
-
-/// A load's origins. It is the same on all nodes.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Origins {
-    /// The first split of each. With none, no track is kept.
-    pub first_splits: Vec<usize>,
-    /// Those whose splits no node reads, because an earlier snapshot has their rows.
-    pub carry: Option<Carry>,
-}
-
-impl Origins {
-    pub(crate) fn are_tracked(&self) -> bool {
-        !self.first_splits.is_empty()
-    }
-
-    /// How many bits an origin's number takes.
-    pub(crate) fn bits(&self) -> u32 {
-        self.first_splits.len().next_power_of_two().ilog2()
-    }
-
-    pub(crate) fn of_split(&self, split: usize) -> u32 {
-        self.first_splits.partition_point(|&first| first <= split) as u32 - 1
-    }
-}
-
-/// What was found in one origin when it was read.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Tally {
-    /// How many rows the filter kept, with repeats and self-loops.
-    pub rows: u64,
-    /// How many of those were self-loops.
-    pub self_loops: u64,
-    /// Those of all its rows.
-    pub extents: Extents,
-    /// Those of its files, if they were hashed.
-    #[serde(default)]
-    pub contents: Option<Contents>,
-}
 
 /// By origin.
 #[derive(Default, Serialize, Deserialize)]
@@ -116,16 +78,11 @@ impl Findings {
         self.loop_lists.load(Relaxed)
     }
 
-    /// Forgets the self-loops that were kept after there were so many `lists`.
-    pub fn forget_loops_after(&mut self, lists: usize) {
-        (lists..self.loop_lists.swap(lists, Relaxed)).for_each(|list| self.loops.remove(list as u64));
-    }
-
     pub fn buffer(&self) -> &SpillBuffer {
         &self.loops
     }
 
-    /// The tallies of all nodes together, and of the origins that were carried.
+    /// The tallies of all nodes together, and of the origins that are inherited.
     pub async fn add_up(&self, loader: &Loader, rounds: &mut Rounds) -> Result<Vec<Tally>> {
         if !loader.origins.are_tracked() {
             return Ok(Vec::new());
@@ -136,7 +93,7 @@ impl Findings {
             own[loader.origins.of_split(split) as usize].extents.widen(extents);
         }
         let Tallies(mut all) = rounds.reduce(Tallies(own)).await?;
-        for (origin, tally) in loader.origins.carry.iter().flat_map(|carry| &carry.origins).flatten() {
+        for (origin, tally) in loader.origins.inherited() {
             all[*origin as usize] = tally.clone();
         }
         Ok(all)

@@ -19,7 +19,7 @@ pub struct OpenOrigins(RowOrigins);
 
 impl OpenOrigins {
     /// Adds consecutive rows of the block with `other`, from its `first_edge` on. Each has its edge's link, and an origin.
-    pub fn add_span(&mut self, other: usize, first_edge: usize, links: &[Link], origins: &[u8]) {
+    pub fn add_span(&mut self, other: usize, first_edge: usize, links: &[Link], origins: &[u16]) {
         let RowOrigins { spans, origins: all, repeats } = &mut self.0;
         spans.push((ShardId(other as u32), first_edge as u64, links.len()));
         let later_rows = (all.len() as u32 + 1..).zip(links.windows(2));
@@ -48,7 +48,7 @@ impl<'a> OriginPieces<'a> {
         open: &mut OpenOrigins,
         [local, other]: [usize; 2],
         links: &[Link],
-        origins: &[u8],
+        origins: &[u16],
     ) {
         self.all.fetch_add(origins.len() as u64, Relaxed);
         if other == self.loader.shards.local()[local] {

@@ -28,8 +28,9 @@ pub struct Arc {
     pub shard: u32,
     /// A rank.
     pub tail: u32,
-    /// An id.
+    /// An id, and the bits above those if it is wide.
     pub head: u32,
+    pub high: u8,
     pub weight: ArcWeight,
 }
 
@@ -55,10 +56,11 @@ impl<'a> Arcs<'a> {
         heaviest: ArcWeight,
     ) -> Result<Self> {
         let weight_bits = bits_for(usize::from(heaviest.0) + 1);
-        let low_bits = bits_for(space.first(loader.shards.count()) as usize) + weight_bits;
+        let low_bits = bits_for(space.wide_first(loader.shards.count()) as usize) + weight_bits;
         let tail_bits = bits_for(space.first(1) as usize);
         let parts = WordFormat::new(tail_bits, low_bits).parts();
-        let sorter = words::sorter(loader, rounds, parts, count, Portion::Blocks).await?;
+        let bands = loader.budget.spill_buffer(Portion::Blocks).into();
+        let sorter = words::sorter(loader, rounds, parts, count, bands, None).await?;
         // All arcs of one tail must fall into one band.
         let tail_bits = tail_bits.max(parts.ilog2() + sorter.band_bits());
         let format = WordFormat::new(tail_bits, low_bits);
@@ -67,7 +69,8 @@ impl<'a> Arcs<'a> {
 
     pub fn send(&self, outbox: &Outbox, arcs: &[Arc]) -> Result<()> {
         let pack = |arc: &Arc| {
-            let low = u64::from(arc.head) << self.weight_bits | u64::from(arc.weight.min(self.heaviest).0);
+            let head = u64::from(arc.high) << u32::BITS | u64::from(arc.head);
+            let low = head << self.weight_bits | u64::from(arc.weight.min(self.heaviest).0);
             self.format.pack(arc.tail.into(), low)
         };
         let bins =
@@ -95,7 +98,7 @@ impl<'a> Arcs<'a> {
         let of_band = |(local, band): (usize, usize)| {
             let part = band >> band_bits;
             let mut words = Vec::new();
-            self.sorter.take(local, part, band % (1 << band_bits), &mut words, |_| {})?;
+            self.sorter.take(local, part, band % (1 << band_bits), false, &mut words, |_| {})?;
             sort_words(&mut words, &mut Vec::new());
             match repeats {
                 Repeats::CountOnce => words.dedup(),
@@ -120,9 +123,9 @@ impl<'a> Arcs<'a> {
     }
 
     #[inline]
-    fn head_and_weight(&self, word: u64) -> (u32, ArcWeight) {
+    fn head_and_weight(&self, word: u64) -> (u64, ArcWeight) {
         let (_, low) = self.format.unpack(0, word);
-        ((low >> self.weight_bits) as u32, ArcWeight((low & ((1 << self.weight_bits) - 1)) as u8))
+        (low >> self.weight_bits, ArcWeight((low & ((1 << self.weight_bits) - 1)) as u8))
     }
 
     /// Replaces each run of arcs with the same ends by one that weighs as much as all of them.
@@ -153,7 +156,7 @@ impl<'a> Arcs<'a> {
             if *length as usize > most_arcs {
                 words[start..end].select_nth_unstable_by_key(most_arcs, |&word| {
                     let (head, weight) = self.head_and_weight(word);
-                    (Reverse(weight), scramble(head, self.format.unpack(0, word).0 as u32))
+                    (Reverse(weight), scramble(head as u32, self.format.unpack(0, word).0 as u32))
                 });
                 words.copy_within(unmoved..start + most_arcs, unmoved - dropped);
                 dropped += *length as usize - most_arcs;

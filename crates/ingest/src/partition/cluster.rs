@@ -13,6 +13,7 @@ use phantom_bsp::{Gathered, Result, Sums};
 use wide::f32x8;
 
 use super::level::Level;
+use super::line::Line;
 use super::runs::{self, Run, VERTICES_A_RUN};
 use super::votes::{Draw, Standing, Tally, chance, if_same, scramble, sum};
 use crate::ghosts::UNCHANGED;
@@ -48,13 +49,18 @@ const WITNESSES_A_FULL_CLUSTER: u64 = 8;
 pub struct Limits {
     cluster_weight: u64,
     pub coarsest_vertices: u64,
+    inertia: f32,
 }
 
 impl Limits {
-    pub fn new(parts: usize, total_weight: u64) -> Self {
+    pub fn new(line: &Line) -> Self {
         // There are 16 for each part, but fewer on many nodes, where the witnesses would fill the barriers.
-        let full_clusters = (16 * parts as u64).clamp(256, 4096);
-        Self { cluster_weight: total_weight.div_ceil(full_clusters), coarsest_vertices: 8 * full_clusters }
+        let full_clusters = (16 * line.parts() as u64).clamp(256, 4096);
+        Self {
+            cluster_weight: line.total_weight().div_ceil(full_clusters),
+            coarsest_vertices: 8 * full_clusters,
+            inertia: INERTIA / line.searched_one_in,
+        }
     }
 }
 
@@ -224,7 +230,8 @@ impl Round<'_> {
         let mut is_stray = vec![false; ranks.len()];
         let mut enclosed = 0;
         let mut tally = Tally::default();
-        let inertia = if self.depth == 0 { 0.0 } else { INERTIA / 3f32.powi(self.depth as i32 - 1) };
+        let inertia =
+            if self.depth == 0 { 0.0 } else { self.limits.inertia / 3f32.powi(self.depth as i32 - 1) };
         changes.fill(UNCHANGED);
         run.for_each_group(fetched, |group| {
             let own = group.pick(labels);

@@ -100,6 +100,7 @@ pub async fn contract(
     let space = IdSpace::new(loader.shards.count(), largest as usize).ok_or_else(Error::malformed)?;
 
     let weights: Vec<Mutex<Vec<u32>>> = loader.for_each_local();
+    let unthinned_weight = (UNTHINNED_WEIGHT as f32 * line.searched_one_in) as u32;
     let reply = |local: usize, outbox: &Outbox| {
         let shard = loader.shards.local()[local];
         let mut sums = vec![0u32; coarse_labels[local].len()];
@@ -113,7 +114,7 @@ pub async fn contract(
         };
         for (to, ranks, before) in Vec::from_iter(reports[local].iter().map(add)) {
             let halvings = |&rank: &u32| {
-                if depth == 0 { (sums[rank as usize] / UNTHINNED_WEIGHT).max(1).ilog2() } else { 0 }
+                if depth == 0 { (sums[rank as usize] / unthinned_weight).max(1).ilog2() } else { 0 }
             };
             let halvings = Vec::from_iter(ranks.iter().map(halvings));
             loader.shards.send(outbox, to, |frame: Frame| {
@@ -154,7 +155,7 @@ pub async fn contract(
         memberships.into_iter().map(|shard| (shard.parents, shard.offsets)).unzip();
     let weights = weights.into_iter().map(Mutex::into_inner).collect();
     let coarser = Level::build(loader, rounds, weights, arcs, Repeats::AddUp, MOST_ARCS).await?;
-    let references = parents.iter_mut().map(|ids| &mut ids[..]).collect();
+    let references = parents.iter_mut().map(Into::into).collect();
     let (halo, ()) = Halo::register(loader, rounds, space, references, ()).await?;
     Ok((Contraction { clusters: halo.ghosts, parents, offsets }, coarser))
 }
@@ -261,7 +262,8 @@ fn leaving(run: &Run, fetched: &[u32], memberships: &Memberships, space: IdSpace
                 let head = heads.as_array()[lane];
                 let weight = group.bytes[arc][lane];
                 // Every arc is written, so that the compiler needs no branch, which it could not predict.
-                of_group[kept] = Arc { shard: shard as u32, tail, head, weight: weight.doubled(halvings) };
+                of_group[kept] =
+                    Arc { shard: shard as u32, tail, head, high: 0, weight: weight.doubled(halvings) };
                 kept += usize::from((head != parent) & (weight != ArcWeight::NONE));
                 arc += 1 << halvings;
             }

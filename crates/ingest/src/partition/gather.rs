@@ -50,7 +50,7 @@ impl Gathering {
             let mut renamed = Vec::new();
             run.for_each_arc(&heads, |rank, head, weight| {
                 let (shard, tail) = self.space.locate(first + rank as u32);
-                renamed.push(Arc { shard: shard as u32, tail, head, weight });
+                renamed.push(Arc { shard: shard as u32, tail, head, high: 0, weight });
             });
             arcs.send(outbox, &renamed)
         };

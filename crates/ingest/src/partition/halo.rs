@@ -24,6 +24,8 @@ const MARKED_AT_ONCE: usize = 256;
 
 /// The ids of one level's vertices. Each shard has a range of equal length, and uses it from its start. A vertex's
 /// place in that range is its *rank*.
+///
+/// A level that is clustered has ids of 32 bits. Those of a finest level that only follows may be *wide*.
 #[derive(Clone, Copy)]
 pub struct IdSpace {
     stride: u32,
@@ -36,10 +38,25 @@ impl IdSpace {
         (stride * shards <= u32::MAX as usize).then_some(Self { stride: stride as u32 })
     }
 
+    /// The same with ids that may be wide.
+    pub fn wide(largest: u32) -> Self {
+        Self { stride: largest.max(1) }
+    }
+
+    pub fn is_wide(self, shards: usize) -> bool {
+        self.wide_first(shards) > u32::MAX.into()
+    }
+
     /// The id of a shard's first vertex.
     #[inline]
+    pub fn wide_first(self, shard: usize) -> u64 {
+        shard as u64 * u64::from(self.stride)
+    }
+
+    /// Its low bits, which are all that a draw needs.
+    #[inline]
     pub fn first(self, shard: usize) -> u32 {
-        shard as u32 * self.stride
+        self.wide_first(shard) as u32
     }
 
     /// A vertex's shard and its rank there.
@@ -52,8 +69,30 @@ impl IdSpace {
 /// The vertices of a level that this node refers to, on any node.
 pub struct Halo {
     pub ghosts: Ghosts,
-    /// Their ids, ascending.
+    /// The low bits of their ids, in order of id.
     pub ids: Vec<u32>,
+}
+
+/// Some ids.
+pub struct References<'a> {
+    pub lows: &'a mut [u32],
+    /// The bits above those, unless all are 0.
+    pub highs: &'a mut [u8],
+}
+
+impl<'a> From<&'a mut Vec<u32>> for References<'a> {
+    fn from(ids: &'a mut Vec<u32>) -> Self {
+        Self { lows: ids, highs: &mut [] }
+    }
+}
+
+impl References<'_> {
+    /// It is 0 beyond the last.
+    #[inline]
+    fn id(&self, i: usize) -> u64 {
+        u64::from(self.highs.get(i).copied().unwrap_or(0)) << u32::BITS
+            | u64::from(self.lows.get(i).copied().unwrap_or(0))
+    }
 }
 
 impl Halo {
@@ -63,72 +102,93 @@ impl Halo {
         loader: &Loader,
         rounds: &mut Rounds,
         space: IdSpace,
-        mut references: Vec<&mut [u32]>,
+        mut references: Vec<References<'_>>,
         contribution: T,
     ) -> Result<(Self, T)> {
-        let ids =
-            number_distinct(&loader.workers, space.first(loader.shards.count()) as usize, &mut references);
-        let start = |shard| ids.partition_point(|&id| id < space.first(shard));
-        let of_shard = |shard| (&ids[start(shard)..start(shard + 1)], space.first(shard));
+        let firsts = Vec::from_iter((0..=loader.shards.count()).map(|shard| space.wide_first(shard)));
+        let (ids, starts) = number_distinct(&loader.workers, &firsts, &mut references);
+        let of_shard = |shard: usize| (&ids[starts[shard]..starts[shard + 1]], space.first(shard));
         let (ghosts, total) = Ghosts::register_sorted(loader, rounds, of_shard, contribution).await?;
         Ok((Self { ghosts, ids }, total))
     }
 }
 
-/// Returns the distinct ids in `references`, ascending, and replaces each reference with its id's place among them.
+/// Returns the distinct ids in `references`, ascending, and replaces each reference with its id's place among them. Also
+/// returns how many of them lie below each of `bounds`, which ascend, and of which the last lies above all.
 ///
-/// A bitmap of all `id_count` ids would be sized by the whole graph, so it covers one window of them at a time. A place
+/// A bitmap of all ids would be sized by the whole graph, so it covers one window of them at a time. A place
 /// is never greater than its id, so a reference that has been replaced does not fall into a later window.
-fn number_distinct(workers: &Workers, id_count: usize, references: &mut [&mut [u32]]) -> Vec<u32> {
-    let reference_count: usize = references.iter().map(|list| list.len()).sum();
+fn number_distinct(
+    workers: &Workers,
+    bounds: &[u64],
+    references: &mut [References],
+) -> (Vec<u32>, Vec<usize>) {
+    let id_count = bounds[bounds.len() - 1] as usize;
+    let reference_count: usize = references.iter().map(|list| list.lows.len()).sum();
     let words = (reference_count / REFERENCES_A_WORD).max(FEWEST_WORDS).min(id_count.div_ceil(IDS_A_WORD));
     let mut distinct = Vec::new();
-    for first in (0..id_count).step_by(IDS_A_WORD * words) {
+    let mut below = Vec::new();
+    let mut first = 0;
+    while first < id_count as u64 {
         let mut window = Window { first, words: Pages::resident(words + 1, words + 1, workers) };
-        window.mark(workers, references);
+        let end = first + (IDS_A_WORD * words) as u64;
+        let next = window.mark(workers, references, end);
         window.list(workers, &mut distinct);
+        let place = |bound: u64| window.place(bound.max(first)) as usize;
+        below.extend(
+            bounds[below.len()..].iter().take_while(|&&bound| bound < end).map(|&bound| place(bound)),
+        );
         workers.map(references.iter_mut(), |list| window.replace(list));
+        first = next;
     }
-    distinct
+    below.resize(bounds.len(), distinct.len());
+    (distinct, below)
 }
 
 /// A bitmap of the ids from `first` on. Its last word stands for all ids that lie outside.
 struct Window {
-    first: usize,
+    first: u64,
     words: Pages<u64>,
 }
 
 impl Window {
     /// Finds an id's word and its bit there.
-    fn locator(&self) -> impl Fn(u32) -> (usize, u64) + use<> {
+    fn locator(&self) -> impl Fn(u64) -> (usize, u64) + use<> {
         let first = self.first;
         let outside = self.words.len() - 1;
         move |id| {
-            (((id as usize).wrapping_sub(first) / IDS_A_WORD).min(outside), 1 << (id as usize % IDS_A_WORD))
+            let offset = id.wrapping_sub(first) as usize;
+            ((offset / IDS_A_WORD).min(outside), 1 << (offset % IDS_A_WORD))
         }
     }
 
-    fn mark(&mut self, workers: &Workers, references: &[&mut [u32]]) {
+    /// Returns the least id from the window's `end` on.
+    fn mark(&mut self, workers: &Workers, references: &[References], end: u64) -> u64 {
         let locate = self.locator();
         *self.words.last_mut().expect("there is one for the outside") = u64::MAX;
         // SAFETY: the words are borrowed exclusively and aligned to a page, and `AtomicU64` has the same bytes as `u64`.
         let words = unsafe { &*(std::ptr::from_mut(&mut self.words[..]) as *const [AtomicU64]) };
-        workers.map(references, |list| {
+        let next = workers.map(references, |list| {
             let mut new = [0; MARKED_AT_ONCE];
-            for start in (0..list.len()).step_by(MARKED_AT_ONCE) {
+            let mut next = u64::MAX;
+            for start in (0..list.lows.len()).step_by(MARKED_AT_ONCE) {
                 let mut count = 0;
-                for i in start..list.len().min(start + MARKED_AT_ONCE) {
-                    prefetch(words, locate(list.get(i + LOOKAHEAD).copied().unwrap_or(0)).0);
-                    let (word, bit) = locate(list[i]);
+                for i in start..list.lows.len().min(start + MARKED_AT_ONCE) {
+                    prefetch(words, locate(list.id(i + LOOKAHEAD)).0);
+                    let id = list.id(i);
+                    let (word, bit) = locate(id);
                     // Every id is written, so that the compiler needs no branch, which it could not predict.
-                    new[count] = list[i];
+                    new[count] = id;
                     count += usize::from(words[word].load(Relaxed) & bit == 0);
+                    next = next.min(select_unpredictable(id >= end, id, u64::MAX));
                 }
                 for (word, bit) in new[..count].iter().map(|&id| locate(id)) {
                     words[word].fetch_or(bit, Relaxed);
                 }
             }
+            next
         });
+        next.into_iter().min().unwrap_or(u64::MAX)
     }
 
     /// Adds the marked ids to `distinct`, and notes in each word where its first one went.
@@ -152,7 +212,8 @@ impl Window {
                 let mut bits = *word;
                 *word |= ((before + listed) as u64) << IDS_A_WORD;
                 while bits != 0 {
-                    ids[listed] = (first + IDS_A_WORD * number) as u32 + bits.trailing_zeros();
+                    ids[listed] =
+                        (first + (IDS_A_WORD * number) as u64 + u64::from(bits.trailing_zeros())) as u32;
                     listed += 1;
                     bits &= bits - 1;
                 }
@@ -161,16 +222,24 @@ impl Window {
         *distinct = all;
     }
 
+    /// How many marked ids lie below one in the window, once they have been listed.
+    #[inline]
+    fn place(&self, id: u64) -> u32 {
+        let (word, bit) = self.locator()(id);
+        ((self.words[word] >> IDS_A_WORD) as u32).wrapping_add((self.words[word] & (bit - 1)).count_ones())
+    }
+
     /// Replaces those references that lie in the window with their places.
-    fn replace(&self, list: &mut [u32]) {
+    fn replace(&self, list: &mut References) {
         let locate = self.locator();
-        let words = &self.words[..];
-        for i in 0..list.len() {
-            prefetch(words, locate(list.get(i + LOOKAHEAD).copied().unwrap_or(0)).0);
-            let (word, bit) = locate(list[i]);
-            let place =
-                ((words[word] >> IDS_A_WORD) as u32).wrapping_add((words[word] & (bit - 1)).count_ones());
-            list[i] = select_unpredictable(word + 1 == words.len(), list[i], place);
+        for i in 0..list.lows.len() {
+            prefetch(&self.words, locate(list.id(i + LOOKAHEAD)).0);
+            let id = list.id(i);
+            let is_outside = locate(id).0 + 1 == self.words.len();
+            list.lows[i] = select_unpredictable(is_outside, list.lows[i], self.place(id));
+            if let Some(high) = list.highs.get_mut(i) {
+                *high = select_unpredictable(is_outside, *high, 0);
+            }
         }
     }
 }
@@ -184,15 +253,24 @@ mod tests {
 
     #[test]
     fn ids_are_numbered_in_order_across_many_windows() {
-        const IDS: u32 = 1_000_003;
-        let lists = [0, 1, 2].map(|list| {
-            let drawn = (0..5000).map(|i| scramble(i % 4000, list / 2) % IDS);
-            Vec::from_iter(drawn.chain([0, 65_535, 65_536, IDS - 1]))
-        });
-        let mut places = lists.clone();
-        let distinct =
-            number_distinct(&Workers::new(2), IDS as usize, &mut places.each_mut().map(|list| &mut list[..]));
-        assert!(distinct.iter().eq(BTreeSet::from_iter(lists.iter().flatten())));
-        assert!(places.concat().into_iter().map(|place| distinct[place as usize]).eq(lists.concat()));
+        const IDS: u64 = 1_000_003;
+        for spans in [1, 3] {
+            let lists = [0, 1, 2].map(|list| {
+                let drawn = (0..5000).map(|i| u64::from(scramble(i % 4000, list / 2)) % IDS);
+                let ids = drawn.chain([0, 65_535, 65_536, IDS - 1]);
+                Vec::from_iter(ids.map(|id| id + id % spans * ((1 << 32) - IDS / 2)))
+            });
+            let mut parts = lists.each_ref().map(|ids| -> (Vec<_>, Vec<_>) {
+                ids.iter().map(|&id| (id as u32, (id >> 32) as u8)).unzip()
+            });
+            let mut references = parts.each_mut().map(|(lows, highs)| References { lows, highs });
+            let bounds = [0, 65_536, IDS, 1 << 31, 1 << 32, 1 << 34];
+            let (distinct, below) = number_distinct(&Workers::new(2), &bounds, &mut references);
+            let expected = Vec::from_iter(BTreeSet::from_iter(lists.concat()));
+            assert!(distinct.into_iter().eq(expected.iter().map(|&id| id as u32)));
+            assert_eq!(below, bounds.map(|bound| expected.partition_point(|&id| id < bound)));
+            let places = parts.into_iter().flat_map(|(places, _)| places);
+            assert!(places.map(|place| expected[place as usize]).eq(lists.concat()));
+        }
     }
 }

@@ -30,8 +30,19 @@ impl Level {
         most_arcs: usize,
     ) -> Result<Self> {
         let space = arcs.space;
-        let mut runs = arcs.into_runs(&Vec::from_iter(weights.iter().map(Vec::len)), repeats, most_arcs)?;
+        let runs = arcs.into_runs(&Vec::from_iter(weights.iter().map(Vec::len)), repeats, most_arcs)?;
         loader.workers.release_memory_if_much();
+        Self::of_runs(loader, rounds, space, weights, runs).await
+    }
+
+    /// Makes a level of runs whose heads are ids in `space`.
+    pub async fn of_runs(
+        loader: &Loader,
+        rounds: &mut Rounds,
+        space: IdSpace,
+        weights: Vec<Vec<u32>>,
+        mut runs: Vec<Run>,
+    ) -> Result<Self> {
         let heads = runs.iter_mut().map(Run::heads_mut).collect();
         let vertices = Sums(vec![weights.iter().map(|shard| shard.len() as u64).sum()]);
         let (halo, Sums(vertices)) = Halo::register(loader, rounds, space, heads, vertices).await?;

@@ -20,6 +20,9 @@ const FEWEST_CELLS_A_SHARD: u64 = 8;
 /// The line is cut by the weights of no more cells than this, since those go through one barrier.
 const MOST_WEIGHED: u64 = 1 << 15;
 
+/// A *spot* is a place, above so many bits for a stretch within its cell.
+const SPOT_BITS: u32 = 4;
+
 /// What the heaviest part may weigh at the end, against its even share.
 const MOST_IMBALANCE: f64 = 1.04;
 
@@ -32,6 +35,8 @@ pub struct Line {
     /// A place has this many bits for its cell, and the rest for its part.
     cell_bits: u32,
     total_weight: u64,
+    /// How many of the graph's vertices there are for each that is searched.
+    pub searched_one_in: f32,
     /// Against each other. Until they are set, all are alike.
     shard_sizes: OnceLock<Vec<u64>>,
 }
@@ -52,6 +57,7 @@ impl Line {
             places: Vec::new(),
             cell_bits,
             total_weight,
+            searched_one_in: 1.0,
             shard_sizes: OnceLock::new(),
         };
         for part in 0..parts {
@@ -88,6 +94,31 @@ impl Line {
     #[inline]
     pub fn parts_of(&self, places: u32x8) -> u32x8 {
         places >> self.cell_bits
+    }
+
+    #[inline]
+    pub fn spot_at(&self, position: u32) -> u32 {
+        let stretch = (u64::from(position) * self.cells() as u64) as u32 >> (u32::BITS - SPOT_BITS);
+        self.place_at(position) << SPOT_BITS | stretch
+    }
+
+    #[inline]
+    pub fn places_of(spots: u32x8) -> u32x8 {
+        spots >> SPOT_BITS
+    }
+
+    /// A position in a spot, which the low bits of `luck` choose.
+    #[inline]
+    pub fn position_in(&self, spot: u32, luck: u32) -> u32 {
+        let cell = self.cell_of(spot >> SPOT_BITS);
+        let start = self.cell_start(cell);
+        let within = u64::from(spot % (1 << SPOT_BITS)) << 16 | u64::from(luck as u16);
+        (start + ((within * (self.cell_start(cell + 1) - start)) >> (SPOT_BITS + 16))) as u32
+    }
+
+    #[inline]
+    fn cell_of(&self, place: u32) -> usize {
+        self.first_cell(self.part_of(place) as usize) + place as usize % (1 << self.cell_bits)
     }
 
     #[inline]
@@ -136,7 +167,7 @@ impl Line {
     /// The position that lies as far into the cell of `place` as `position` does into its own.
     #[inline]
     pub fn moved_to(&self, place: u32, position: u32) -> u32 {
-        let cell = self.first_cell(self.part_of(place) as usize) + place as usize % (1 << self.cell_bits);
+        let cell = self.cell_of(place);
         let offset = u64::from(position) - self.cell_start(self.cell_at(position) as usize);
         (self.cell_start(cell) + offset).min(self.cell_start(cell + 1) - 1) as u32
     }

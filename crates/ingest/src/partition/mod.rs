@@ -7,10 +7,12 @@
 //!
 //! 1. `probe` tests, for a small part of the cost of going on, whether the graph has any locality.
 //! 2. `sample` keeps a few edges of each vertex, as the `arcs` of the finest `level`, which holds them in `runs`.
+//!    Only the `busy` vertices go on from here, if the others have enough of those among their neighbours.
 //! 3. `cluster` and `contract` make ever coarser levels, until one is small. `gather` hands the last few to one node.
 //! 4. `coarsest` puts that level in order, by recursive `bisection`.
 //! 5. Going back down, each vertex takes its place within its cluster, and `refine` moves it towards its neighbours,
 //!    as far as `balance` allows.
+//! 6. The other vertices `follow` their neighbours, at `prices` that keep the parts' weights and links even.
 //!
 //! What comes out is a position on a `line` for each vertex, and shards are stretches of that line. So any run of
 //! shards is a good part, and neighbours also lie near each other in memory.
@@ -22,14 +24,18 @@
 mod arcs;
 mod balance;
 mod bisection;
+mod busy;
+mod classes;
 mod cluster;
 mod coarsest;
 mod contract;
+mod follow;
 mod gather;
 mod halo;
 mod level;
 mod line;
 mod pace;
+mod prices;
 mod probe;
 mod refine;
 mod runs;
@@ -43,6 +49,8 @@ use std::ops::Range;
 use phantom_bsp::Result;
 use tracing::debug;
 
+use self::busy::Searched;
+use self::classes::Classes;
 use self::cluster::Limits;
 use self::contract::Contraction;
 use self::gather::Gathering;
@@ -52,6 +60,7 @@ use self::refine::Locality;
 use self::sample::Survey;
 use crate::loader::{Loader, Rounds};
 use crate::placement::{HashedGraph, Placement};
+use crate::records::placement::NotPlaced;
 
 /// With fewer vertices than this for each shard, a superstep costs the same wherever they are.
 const FEWEST_VERTICES_A_SHARD: u64 = 16;
@@ -63,7 +72,7 @@ const UNPROBED_EDGES_A_NODE: u64 = 1 << 16;
 /// Each level is a few times smaller than the one before. A graph that needs more does not shrink.
 const MOST_LEVELS: usize = 24;
 
-/// A level goes to one node once it has no more vertices than this, nor than this share of one node's finest level.
+/// A level goes to one node once it has no more vertices than this, nor than this share of one node's vertices.
 const MOST_GATHERED: u64 = 1 << 18;
 const GATHERED_ONE_IN: u64 = 4;
 
@@ -75,13 +84,16 @@ const REFINING: Range<f64> = 0.55..0.56;
 /// The share of the edges' weight that must come together, within a part or within a cell, to repay moving them all.
 const WORTH_MOVING: f64 = 0.15;
 
-/// Places the vertices of a graph, unless they are as well off in their hash shards.
+/// With fewer vertices than this for each shard, the busy ones are too few to search alone.
+const FEWEST_FOLLOWING_A_SHARD: u64 = 256;
+
+/// Places the vertices of a graph, or says why they stay in their hash shards.
 pub async fn place(
     loader: &Loader,
     rounds: &mut Rounds,
     graph: &HashedGraph<'_>,
-) -> Result<Option<Placement>> {
-    let Some(survey) = Survey::take(rounds, graph).await? else { return Ok(None) };
+) -> Result<Result<Placement, NotPlaced>> {
+    let Some(survey) = Survey::take(rounds, graph).await? else { return Ok(Err(NotPlaced::TooManyVertices)) };
     search(loader, rounds, graph, survey).await
 }
 
@@ -90,41 +102,71 @@ async fn search(
     rounds: &mut Rounds,
     graph: &HashedGraph<'_>,
     mut survey: Survey,
-) -> Result<Option<Placement>> {
+) -> Result<Result<Placement, NotPlaced>> {
     let shards = loader.shards.count();
-    if survey.vertices < FEWEST_VERTICES_A_SHARD * shards as u64 || shards > Line::MOST_SHARDS {
-        return Ok(None);
+    if survey.vertices < FEWEST_VERTICES_A_SHARD * shards as u64 {
+        return Ok(Err(NotPlaced::NoGain));
+    }
+    if shards > Line::MOST_SHARDS {
+        return Ok(Err(NotPlaced::TooManyShards));
     }
     let mut ends = sample::describe_ends(loader, graph);
-    let probed = probe::probe(loader, rounds, graph, &survey, &mut ends).await?;
-    debug!(probed.has_locality, "the graph is probed");
+    let classes = Classes::of(loader, rounds, graph, &survey).await?;
+    let probed = probe::probe(loader, rounds, graph, &survey, &classes, &mut ends).await?;
+    debug!(probed.has_locality, probed.stranded, ?probed.busy_neighbours, classes.busy_vertices, "the graph is probed");
     survey.repeats = probed.repeats;
     let is_small = survey.edges <= UNPROBED_EDGES_A_NODE * loader.nodes as u64;
     if !is_small && !probed.has_locality {
-        return Ok(None);
+        return Ok(Err(NotPlaced::NoGain));
     }
     let [hurried] = rounds.sum([loader.output.has_little_work().into()]).await?;
     if !is_small && !probed.is_sparse && hurried == loader.nodes as u64 {
-        return Ok(None);
+        return Ok(Err(NotPlaced::NoGain));
     }
-    let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else { return Ok(None) };
+    let has_enough = survey.vertices >= FEWEST_FOLLOWING_A_SHARD * shards as u64;
+    let classes = classes.with(&probed);
+    let are_followed = has_enough && classes.are_worth_following(&probed) || survey.space.is_wide(shards);
+    survey.classes = are_followed.then_some(classes);
+    let Some(arcs_a_vertex) = survey.affordable_arcs(loader, rounds).await? else {
+        return Ok(Err(NotPlaced::NoRoom));
+    };
 
-    let finest = sample::finest_level(loader, rounds, graph, &survey, ends, arcs_a_vertex).await?;
+    let mut finest = sample::finest_level(loader, rounds, graph, &survey, ends, arcs_a_vertex).await?;
     debug!(arcs_a_vertex, "the edges are sampled");
     let weights = finest.weights.clone();
     let [total_weight] =
         rounds.sum([weights.iter().flatten().map(|&weight| u64::from(weight)).sum()]).await?;
-    let line = Line::new(shards, loader.nodes, survey.vertices, total_weight);
-    let Some((positions, locality)) = arrange(loader, rounds, finest, &line).await? else { return Ok(None) };
+    let mut line = Line::new(shards, loader.nodes, survey.vertices, total_weight);
+    let (searched, following) = match &survey.classes {
+        Some(classes) => {
+            finest.halo.ids = Vec::new();
+            let Some(Searched { level, ranks }) =
+                Searched::select(loader, rounds, graph, &survey, classes, &finest).await?
+            else {
+                return Ok(Err(NotPlaced::TooManySearched));
+            };
+            debug!(level.vertices, "the vertices to search are chosen");
+            line.searched_one_in = survey.vertices as f32 / level.vertices as f32;
+            (level, Some((finest, ranks)))
+        }
+        None => (finest, None),
+    };
+    let Some((mut positions, locality)) = arrange(loader, rounds, searched, &line).await? else {
+        return Ok(Err(NotPlaced::DoesNotShrink));
+    };
     if locality.within_parts.max(locality.within_cells) < WORTH_MOVING {
-        return Ok(None);
+        return Ok(Err(NotPlaced::NoGain));
+    }
+    if let Some((finest, ranks)) = following {
+        positions =
+            follow::place(loader, rounds, (graph, &survey), &finest, &line, &ranks, positions).await?;
     }
 
     let cuts = line.cut_into_shards(rounds, &positions, &weights).await?;
     let shards = loader.map_local(|local| positions[local].iter().map(|&at| cuts.shard_at(at)).collect());
     // Where few neighbours are close, the caches gain more from having the busiest vertices together.
     let hub_degree = if locality.within_cells < WORTH_MOVING { 0 } else { survey.hub_degree() };
-    Ok(Some(Placement { shards, positions, hub_degree: Some(hub_degree) }))
+    Ok(Ok(Placement { shards, positions, hub_degree: Some(hub_degree) }))
 }
 
 /// A position for each vertex of a level, by local shard and rank, and how good they are.
@@ -140,7 +182,8 @@ async fn arrange(
     if loader.nodes == 1 {
         return arrange_alone(loader, rounds, finest, line, 0).await;
     }
-    let few = (finest.vertices / loader.nodes as u64 / GATHERED_ONE_IN).min(MOST_GATHERED);
+    let vertices = (finest.vertices as f32 * line.searched_one_in) as u64;
+    let few = (vertices / loader.nodes as u64 / GATHERED_ONE_IN).min(MOST_GATHERED);
     let mut hierarchy = Hierarchy::new(loader, line, 0);
     let Some(small) = hierarchy.coarsen(rounds, finest, few).await? else { return Ok(None) };
 
@@ -192,7 +235,7 @@ impl<'a> Hierarchy<'a> {
     /// Returns the first level that has `few` vertices or can be the coarsest, or nothing if levels stop shrinking.
     async fn coarsen(&mut self, rounds: &mut Rounds, mut level: Level, few: u64) -> Result<Option<Level>> {
         let Self { loader, line, .. } = *self;
-        let limits = Limits::new(line.parts(), line.total_weight());
+        let limits = Limits::new(line);
         while level.vertices > few.max(limits.coarsest_vertices) {
             let depth = self.depth();
             if depth == MOST_LEVELS {

@@ -25,9 +25,9 @@ const MOST_RELIEF_IN_ALL: f64 = 0.03;
 
 /// Agrees on each shard's size against the others', given the processor time that this node has `spent` on its own.
 pub async fn shard_sizes(loader: &Loader, rounds: &mut Rounds, spent: Duration) -> Result<Vec<u64>> {
-    let local = loader.shards.local();
+    let each = spent.as_micros() as u64 / loader.local_shards().max(1) as u64;
     let mut micros = vec![0; loader.shards.count()];
-    local.iter().for_each(|&shard| micros[shard] = spent.as_micros() as u64 / local.len() as u64);
+    loader.builders.local().iter().for_each(|&shard| micros[shard] = each);
     let Sums(micros) = rounds.reduce(Sums(micros)).await?;
     Ok(sizes(&micros, loader.nodes))
 }
@@ -35,16 +35,18 @@ pub async fn shard_sizes(loader: &Loader, rounds: &mut Rounds, spent: Duration) 
 fn sizes(micros: &[u64], nodes: usize) -> Vec<u64> {
     let median = *micros.to_vec().select_nth_unstable(micros.len() / 2).1;
     let is_telling = Duration::from_micros(median * micros.len() as u64 / nodes as u64) >= TELLING;
-    let relief = |&micros: &u64| match micros as f64 / median as f64 {
-        times if is_telling && times >= SLOW => (1.0 - 1.0 / times).min(MOST_RELIEF),
+    // What it takes to bring a shard's time down to so many `times` the median.
+    let relief = |micros: u64, times: f64| match micros as f64 / median as f64 {
+        own if is_telling && own >= SLOW => (1.0 - times / own).clamp(0.0, MOST_RELIEF),
         _ => 0.0,
     };
-    let in_all = micros.iter().map(relief).sum::<f64>() / micros.len() as f64;
-    let granted = MOST_RELIEF_IN_ALL / in_all.max(MOST_RELIEF_IN_ALL);
-    micros
-        .iter()
-        .map(|micros| (USUAL_SIZE as f64 * (1.0 - granted * relief(micros))).round() as u64)
-        .collect()
+    // All wait for the slowest, so those come first if there is not enough relief for all.
+    let is_too_much = |&times: &f64| {
+        micros.iter().map(|&it| relief(it, times)).sum::<f64>() > MOST_RELIEF_IN_ALL * micros.len() as f64
+    };
+    let times = std::iter::successors(Some(1.0), |times| Some(times + 0.001)).find(|it| !is_too_much(it));
+    let times = times.expect("a time that is long enough needs no relief");
+    micros.iter().map(|&it| (USUAL_SIZE as f64 * (1.0 - relief(it, times))).round() as u64).collect()
 }
 
 #[cfg(test)]
@@ -65,5 +67,6 @@ mod tests {
         assert_eq!(first_sizes(&[125], 0), [1000]);
         assert_eq!(first_sizes(&[900], 10), [700]);
         assert_eq!(first_sizes(&[200; 4], 10), [880; 4]);
+        assert_eq!(first_sizes(&[150, 150, 112, 112], 10), [761, 761, 1000, 1000]);
     }
 }

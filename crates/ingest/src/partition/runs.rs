@@ -10,6 +10,7 @@ use phantom_bsp::Buckets;
 use phantom_runtime::prefetch;
 use wide::{f32x8, u32x8};
 
+use super::halo::References;
 use super::votes::{ArcWeight, LANES, LONGEST_ROW};
 
 pub const VERTICES_A_RUN: usize = 1 << 14;
@@ -26,6 +27,8 @@ pub struct Run {
     lengths: Vec<u8>,
     /// Ids at first, and then places in the halo.
     heads: Vec<[u32; LANES]>,
+    /// The bits above those, while any are wide ids.
+    highs: Vec<[u8; LANES]>,
     /// Rows that are shorter than their group's longest end in arcs that weigh nothing.
     weights: Vec<[ArcWeight; LANES]>,
 }
@@ -82,7 +85,7 @@ impl Run {
         first_rank: usize,
         lengths: &[u32],
         arcs: &[u64],
-        read: impl Fn(u64) -> (u32, ArcWeight),
+        read: impl Fn(u64) -> (u64, ArcWeight),
     ) -> Self {
         let mut end = 0;
         let starts = lengths.iter().map(|&length| {
@@ -94,7 +97,10 @@ impl Run {
         let groups = by_length.all().chunks(LANES).map(|group| (group, length(&group[group.len() - 1])));
         let room = groups.clone().map(|(_, longest)| longest).sum();
         // Any head will do for an arc that weighs nothing.
-        let mut heads = vec![[arcs.first().map_or(0, |&arc| read(arc).0); LANES]; room];
+        let any = arcs.first().map_or(0, |&arc| read(arc).0);
+        let is_wide = arcs.iter().any(|&arc| read(arc).0 > u32::MAX.into());
+        let mut heads = vec![[any as u32; LANES]; room];
+        let mut highs = vec![[(any >> u32::BITS) as u8; LANES]; if is_wide { room } else { 0 }];
         let mut weights = vec![[ArcWeight::NONE; LANES]; room];
         let mut first = 0;
         for (group, longest) in groups.clone() {
@@ -102,14 +108,18 @@ impl Run {
                 let row = &arcs[vertex.1 as usize..][..length(vertex)];
                 for ((heads, weights), &arc) in heads[first..].iter_mut().zip(&mut weights[first..]).zip(row)
                 {
-                    (heads[lane], weights[lane]) = read(arc);
+                    let (head, weight) = read(arc);
+                    (heads[lane], weights[lane]) = (head as u32, weight);
+                }
+                for (highs, &arc) in highs.iter_mut().skip(first).zip(row) {
+                    highs[lane] = (read(arc).0 >> u32::BITS) as u8;
                 }
             }
             first += longest;
         }
         let lengths = groups.map(|(_, longest)| longest as u8).collect();
         let places = by_length.all().iter().map(|&(place, _)| place).collect();
-        Self { local, first_rank, places, lengths, heads, weights }
+        Self { local, first_rank, places, lengths, heads, highs, weights }
     }
 
     pub fn ranks(&self) -> Range<usize> {
@@ -121,8 +131,8 @@ impl Run {
         LANES * self.heads.len()
     }
 
-    pub fn heads_mut(&mut self) -> &mut [u32] {
-        self.heads.as_flattened_mut()
+    pub fn heads_mut(&mut self) -> References<'_> {
+        References { lows: self.heads.as_flattened_mut(), highs: self.highs.as_flattened_mut() }
     }
 
     /// Calls `visit` for each group. `fetched` has the halo's values.
@@ -145,6 +155,17 @@ impl Run {
                 *weights = ArcWeight::values(self.weights[arc]);
             }
             visit(Group { places, values, weights, bytes: &self.weights[arcs] });
+        }
+    }
+
+    /// Calls `visit` with the tail's rank of each arc that has this `weight`.
+    pub fn for_each_tail(&self, weight: ArcWeight, mut visit: impl FnMut(usize)) {
+        let mut weights = self.weights.iter();
+        for (places, &length) in self.places.chunks(LANES).zip(&self.lengths) {
+            for weights in weights.by_ref().take(length.into()).filter(|weights| weights.contains(&weight)) {
+                let tails = places.iter().zip(weights).filter(|(_, other)| **other == weight);
+                tails.for_each(|(&place, _)| visit(self.first_rank + usize::from(place)));
+            }
         }
     }
 

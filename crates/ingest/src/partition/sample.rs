@@ -9,16 +9,21 @@ use std::ops::Range;
 use phantom_bsp::{Greatest, Outbox, Result};
 
 use super::arcs::{Arc, Arcs, Repeats};
+use super::classes::{Classes, End};
 use super::halo::IdSpace;
 use super::level::Level;
 use super::votes::{ArcWeight, LONGEST_ROW, scramble};
 use crate::budget::Portion;
 use crate::edges::Ends;
-use crate::ends::{EndValues, SectionValues};
+use crate::edges::located::SectionValues;
+use crate::ends::EndValues;
 use crate::loader::{Loader, Rounds};
 use crate::placement::HashedGraph;
 
 const PROGRESS: Range<f64> = 0.45..0.5;
+
+/// With more, a spot of the line would not fit in 32 bits.
+const MOST_IDS: u64 = 1 << 36;
 
 /// About how many arcs a busy vertex keeps, if memory allows, and the fewest that are worth keeping.
 const MOST_ARCS: u64 = LONGEST_ROW as u64 / 2;
@@ -29,7 +34,10 @@ const ORDINARY: f32 = 2.0;
 const HUB: f32 = 32.0;
 
 /// The value of an edge that weighs in full.
-const FULL_WEIGHT: f32 = 4096.0;
+pub const FULL_WEIGHT: f32 = 4096.0;
+
+/// An edge between two quiet vertices weighs a step more, since no mirror could merge it with others. That also marks it.
+pub const BETWEEN_QUIET: ArcWeight = ArcWeight(41);
 
 /// What a vertex weighs for its state, and again for each mean degree's worth of edges. So half of a graph's weight
 /// stands for memory, and half for work.
@@ -44,52 +52,28 @@ pub struct Survey {
     pub mean_degree: f32,
     /// About how many edges there are for each pair of neighbours.
     pub repeats: f32,
-}
-
-/// What is known of one end of an edge: its rank in its hash shard, above its degree as an [`ArcWeight`].
-#[derive(Clone, Copy)]
-pub struct End(pub u32);
-
-impl End {
-    const DEGREE_BITS: u32 = 7;
-    const GREATEST_DEGREE_BYTE: u32 = (1 << Self::DEGREE_BITS) - 1;
-    const MOST_RANKS: usize = 1 << (u32::BITS - Self::DEGREE_BITS);
-
-    pub fn new(rank: usize, degree: u32) -> Self {
-        let degree = ArcWeight::nearest(4 * u64::from(degree));
-        Self((rank as u32) << Self::DEGREE_BITS | Self::GREATEST_DEGREE_BYTE.min(degree.0.into()))
-    }
-
-    #[inline]
-    pub fn rank(self) -> u32 {
-        self.0 >> Self::DEGREE_BITS
-    }
-
-    #[inline]
-    fn degree_byte(self) -> usize {
-        (self.0 & Self::GREATEST_DEGREE_BYTE) as usize
-    }
-
-    /// To within an eighth.
-    #[inline]
-    pub fn degree(self) -> f32 {
-        ArcWeight(self.degree_byte() as u8).value() as i64 as f32 / 4.0
-    }
+    /// Absent if all vertices are searched.
+    pub classes: Option<Classes>,
 }
 
 impl Survey {
     /// Counts only the vertices that have an edge, and takes no edge to be repeated. Returns nothing if the graph has
-    /// too many vertices to name in 32 bits.
+    /// too many vertices in a shard, or in all.
     pub async fn take(rounds: &mut Rounds, graph: &HashedGraph<'_>) -> Result<Option<Self>> {
         let sizes = &graph.vertices.linked;
         let largest = sizes.iter().copied().max().unwrap_or(0);
-        let Some(space) = IdSpace::new(sizes.len(), largest).filter(|_| largest <= End::MOST_RANKS) else {
+        let space = IdSpace::wide(largest as u32);
+        if largest > End::MOST_RANKS || space.wide_first(sizes.len()) > MOST_IDS {
             return Ok(None);
-        };
+        }
         let vertices = sizes.iter().sum::<usize>() as u64;
         let [edges] = rounds.sum([graph.edges.rows() - graph.edges.self_loops()]).await?;
         let mean_degree = (2.0 * edges as f32 / vertices.max(1) as f32).max(1.0);
-        Ok(Some(Self { space, vertices, edges, mean_degree, repeats: 1.0 }))
+        Ok(Some(Self { space, vertices, edges, mean_degree, repeats: 1.0, classes: None }))
+    }
+
+    pub fn ordinary_degree(&self) -> f32 {
+        ORDINARY * self.mean_degree
     }
 
     pub fn hub_degree(&self) -> u32 {
@@ -118,9 +102,7 @@ impl Survey {
 
 /// The [`End`]s of the edges, ready to be fetched.
 pub fn describe_ends<'a>(loader: &Loader, graph: &'a HashedGraph<'_>) -> EndValues<'a> {
-    graph.end_values(&loader.workers, |local, rank| {
-        End::new(rank, graph.vertices.local[local].degrees[rank]).0
-    })
+    graph.end_values(loader, |local, rank| End::new(rank, graph.vertices.local[local].degrees[rank]).0)
 }
 
 pub async fn finest_level(
@@ -140,7 +122,8 @@ pub async fn finest_level(
     }
 
     let sampler = Sampler::new(survey, arcs_a_vertex);
-    let kept = (arcs_a_vertex as f32 * survey.repeats / survey.mean_degree).min(1.0);
+    let eligible = survey.classes.map_or(1.0, |classes| classes.busy_neighbours[0]);
+    let kept = (arcs_a_vertex as f32 * survey.repeats / survey.mean_degree).min(eligible);
     let count = (2.0 * kept * graph.edges.rows() as f32) as u64;
     let arcs = Arcs::new(loader, rounds, survey.space, count, sampler.heaviest).await?;
     let send = |_, mut ends: Ends, values: &SectionValues, outbox: &Outbox| {
@@ -152,9 +135,7 @@ pub async fn finest_level(
     arcs.finish(rounds).await?;
 
     let weights = loader.map_local(|local| {
-        let linked = graph.vertices.linked[loader.shards.local()[local]];
-        let degrees = &graph.vertices.local[local].degrees[..linked];
-        degrees.iter().map(|&degree| vertex_weight(survey, degree)).collect()
+        graph.linked_degrees(loader, local).iter().map(|&degree| vertex_weight(survey, degree)).collect()
     });
     let most_arcs = 2 * arcs_a_vertex as usize;
     Level::build(loader, rounds, weights, arcs, Repeats::CountOnce, most_arcs).await
@@ -166,36 +147,49 @@ fn vertex_weight(survey: &Survey, degree: u32) -> u32 {
     (VERTEX_WEIGHT * (1.0 + work)).round() as u32
 }
 
-const DEGREE_BYTES: usize = 1 << End::DEGREE_BITS;
+pub const DEGREE_BYTES: usize = 1 << End::DEGREE_BITS;
 
-/// Decides which edges become arcs. Its tables are by the byte that stands for a degree. Such a byte is nearly a
-/// logarithm, so adding two of them multiplies what they stand for.
+/// Decides which edges become arcs.
 struct Sampler {
     space: IdSpace,
-    /// A tail of this degree keeps an edge whose draw is no greater.
-    greatest_draw: [u32; DEGREE_BYTES],
-    /// What its arcs gain in weight, to stand for the edges that it passes over as well.
-    gain: [u8; DEGREE_BYTES],
-    /// The weight of an edge whose busier end has this degree.
-    weight: [ArcWeight; DEGREE_BYTES],
-    /// What a busy vertex's arcs weigh with their gain, and a little more for rounding.
+    /// By the bytes of the tail's degree and the head's.
+    rules: Vec<[Rule; DEGREE_BYTES]>,
     heaviest: ArcWeight,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Rule {
+    /// An edge is kept if its draw is less than this, out of 2^31.
+    draws: u32,
+    /// It also stands for the edges that are passed over.
+    weight: ArcWeight,
 }
 
 impl Sampler {
     fn new(survey: &Survey, arcs_a_vertex: u64) -> Self {
-        let degrees: [f32; DEGREE_BYTES] = std::array::from_fn(|byte| End(byte as u32).degree());
-        let one_in = degrees.map(|degree| (degree / (arcs_a_vertex as f32 * survey.repeats)).max(1.0));
-        let times_full = |factor: f32| ArcWeight::nearest((FULL_WEIGHT * factor) as u64);
-        Self {
-            space: survey.space,
-            greatest_draw: one_in.map(|one_in| (u32::MAX as f32 / one_in) as u32),
-            gain: one_in.map(|one_in| times_full(one_in).0 - times_full(1.0).0),
-            weight: degrees.map(|degree| times_full((ORDINARY * survey.mean_degree / degree).min(1.0))),
-            heaviest: times_full(
-                1.5 * (ORDINARY * survey.mean_degree / (arcs_a_vertex as f32 * survey.repeats)).max(1.0),
-            ),
-        }
+        let rule = |tail: End, head: End| {
+            // The share of the tail's edges among which it draws.
+            let eligible = match survey.classes {
+                None => 1.0,
+                Some(it) if it.is_quiet(tail) && it.is_quiet(head) => {
+                    return Rule { draws: 1 << 31, weight: BETWEEN_QUIET };
+                }
+                Some(it) if it.is_quiet(tail) => 0.0,
+                Some(it) if it.is_busy(tail) && it.is_busy(head) => it.busy_neighbours[1],
+                Some(it) if it.is_followed(head) => it.busy_neighbours[0],
+                Some(_) => return Rule::default(),
+            };
+            let one_in = (eligible * tail.degree() / (arcs_a_vertex as f32 * survey.repeats)).max(1.0);
+            let weight = (survey.ordinary_degree() / tail.degree().max(head.degree())).min(1.0);
+            Rule {
+                draws: ((1u32 << 31) as f32 / one_in).ceil() as u32,
+                weight: ArcWeight::nearest((FULL_WEIGHT * weight * one_in) as u64),
+            }
+        };
+        let of_tail = |tail| std::array::from_fn(|head| rule(End(tail as u32), End(head as u32)));
+        let rules = Vec::from_iter((0..DEGREE_BYTES).map(of_tail));
+        let heaviest = rules.as_flattened().iter().map(|rule: &Rule| rule.weight).max().unwrap_or_default();
+        Self { space: survey.space, rules, heaviest }
     }
 
     /// The arcs that the ends of some edges keep. The numbers of `ends` are [`End`]s.
@@ -205,19 +199,21 @@ impl Sampler {
         let mut kept = 0;
         for edge in ends.edges() {
             let [source, target] = edge.map(|(shard, end)| (shard, End(end)));
-            let [source_id, target_id] =
-                [source, target].map(|(shard, end)| self.space.first(shard as usize) + end.rank());
-            let draw = scramble(source_id.min(target_id), source_id.max(target_id));
-            let weight = self.weight[source.1.degree_byte().max(target.1.degree_byte())];
-            for ((shard, tail), head) in [(source, target_id), (target, source_id)] {
+            let [source_id, target_id] = [source, target]
+                .map(|(shard, end)| self.space.wide_first(shard as usize) + u64::from(end.rank()));
+            let draw = scramble(source_id.min(target_id) as u32, source_id.max(target_id) as u32) / 2;
+            for ((shard, tail), other, head) in [(source, target.1, target_id), (target, source.1, source_id)]
+            {
+                let Rule { draws, weight } = self.rules[tail.degree_byte()][other.degree_byte()];
                 // Every arc is written, so that the compiler needs no branch, which it could not predict.
                 arcs[kept] = Arc {
                     shard,
                     tail: tail.rank(),
-                    head,
-                    weight: ArcWeight(weight.0 + self.gain[tail.degree_byte()]),
+                    head: head as u32,
+                    high: (head >> u32::BITS) as u8,
+                    weight,
                 };
-                kept += usize::from(draw <= self.greatest_draw[tail.degree_byte()]);
+                kept += usize::from(draw < draws);
             }
         }
         arcs.truncate(kept);

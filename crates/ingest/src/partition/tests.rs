@@ -14,10 +14,11 @@ use super::halo::IdSpace;
 use super::votes::scramble;
 use super::*;
 use crate::edges::Edges;
+use crate::ends::EndValues;
 use crate::numbering::Numbering;
 use crate::origins::OriginPieces;
 use crate::vertices::VertexTables;
-use crate::{Load, Sink, Source, blocks, ghosts};
+use crate::{Load, Sink, Source, blocks, registration};
 
 const SHARDS: usize = 24;
 const VERTICES: u32 = 4800;
@@ -41,7 +42,11 @@ impl Sink for Topologies {
 }
 
 /// Reads the towns on one node, and hands them to `test`.
-async fn with_towns(sink: Topologies, test: impl AsyncFnOnce(&Loader, &mut Rounds, &HashedGraph)) {
+async fn with_towns(
+    shards: usize,
+    sink: Topologies,
+    test: impl AsyncFnOnce(&Loader, &mut Rounds, &HashedGraph),
+) {
     let folder = tempfile::tempdir().unwrap();
     let path = folder.path().join("edges.csv");
     let rows = String::from_iter(towns().iter().map(|(from, to)| format!("{from},{to}\n")));
@@ -55,9 +60,10 @@ async fn with_towns(sink: Topologies, test: impl AsyncFnOnce(&Loader, &mut Round
         shared_splits: Vec::new(),
         may_read: true,
         address: "node:1".into(),
-        ranks: vec![0; SHARDS],
-        backups: vec![None; SHARDS],
+        ranks: vec![0; shards],
+        backups: vec![None; shards],
         earlier: None,
+        numbered: None,
         origins: Arc::default(),
         saved: Default::default(),
         exchange: exchange.clone(),
@@ -71,45 +77,63 @@ async fn with_towns(sink: Topologies, test: impl AsyncFnOnce(&Loader, &mut Round
     let mut edges = Edges::new(loader);
     edges.read(loader, rounds).await.unwrap();
     let tables = VertexTables::new(loader);
-    let ghosts = ghosts::register_sections(loader, rounds, &edges, &tables).await.unwrap();
+    let ghosts = registration::register_sections(loader, rounds, &edges, &tables).await.unwrap();
     let (vertices, _) = tables.rank(rounds).await.unwrap();
     test(loader, rounds, &HashedGraph { vertices, edges: &edges, ghosts }).await;
 }
 
 #[tokio::test]
-async fn the_search_finds_towns_whose_ids_take_all_32_bits() {
-    with_towns(Topologies::default(), async |loader, rounds, graph| {
-        let survey = Survey::take(rounds, graph).await.unwrap().unwrap();
-        let space = IdSpace::new(SHARDS, u32::MAX as usize / SHARDS).unwrap();
-        let placement = search(loader, rounds, graph, Survey { space, ..survey }).await.unwrap().unwrap();
-        let mut shards = vec![0; VERTICES as usize];
-        for (hashed, placed) in graph.vertices.local.iter().zip(&placement.shards) {
-            hashed.keys.iter().zip(placed).for_each(|(&key, &shard)| shards[key as usize] = shard);
+async fn the_search_finds_towns_whose_ids_take_all_32_bits_or_more() {
+    with_towns(SHARDS, Topologies::default(), async |loader, rounds, graph| {
+        for stride in [u32::MAX / SHARDS as u32, (1 << 30) + 1] {
+            let survey = Survey::take(rounds, graph).await.unwrap().unwrap();
+            let survey = Survey { space: IdSpace::wide(stride), ..survey };
+            let placement = search(loader, rounds, graph, survey).await.unwrap().unwrap();
+            let mut shards = vec![0; VERTICES as usize];
+            for (hashed, placed) in graph.vertices.local.iter().zip(&placement.shards) {
+                hashed.keys.iter().zip(placed).for_each(|(&key, &shard)| shards[key as usize] = shard);
+            }
+            let cut =
+                towns().iter().filter(|&&(from, to)| shards[from as usize] != shards[to as usize]).count();
+            assert!(cut < towns().len() / 10, "{cut} edges are cut");
         }
-        let cut = towns().iter().filter(|&&(from, to)| shards[from as usize] != shards[to as usize]).count();
-        assert!(cut < towns().len() / 10, "{cut} edges are cut");
     })
     .await;
 }
 
 #[tokio::test]
-async fn edges_reach_their_blocks_from_locations_beyond_31_bits() {
-    const SPACING: u32 = (SHARDS as u64 * MAX_SHARD_VERTICES as u64 / VERTICES as u64) as u32;
-    let numbering = Numbering::new(&[MAX_SHARD_VERTICES as usize; SHARDS]);
+async fn edges_reach_their_blocks_from_locations_beyond_31_bits_and_beyond_32() {
+    edges_reach_their_blocks(SHARDS).await;
+    edges_reach_their_blocks(3 * SHARDS).await;
+}
+
+async fn edges_reach_their_blocks(shards: usize) {
+    let spacing = shards as i64 * i64::from(MAX_SHARD_VERTICES) / i64::from(VERTICES);
+    let numbering = Numbering::new(&vec![MAX_SHARD_VERTICES as usize; shards]);
     let topologies = Topologies::default();
-    with_towns(topologies.clone(), async |loader, rounds, graph| {
-        let location = |local: usize, rank: usize| graph.vertices.local[local].keys[rank] as u32 * SPACING;
-        let ends = graph.end_values(&loader.workers, location);
-        let locate = |_, location| numbering.locate(location);
-        let (held, _) = blocks::shuffle(loader, rounds, &numbering, ends, locate).await.unwrap();
-        blocks::store(loader, rounds, &numbering, held, &OriginPieces::new(loader)).await.unwrap();
+    with_towns(shards, topologies.clone(), async |loader, rounds, graph| {
+        let locations =
+            graph.vertices.local.iter().map(|it| it.by_ordinal(|rank| it.keys[rank] * spacing)).collect();
+        let ends = EndValues::locate(
+            loader,
+            rounds,
+            graph.edges,
+            graph.ghosts.clone(),
+            locations,
+            numbering.is_wide(),
+        );
+        let ends = ends.await.unwrap();
+        let lists = &mut blocks::HeldLists::resume(loader, None);
+        let locate = |high, low| numbering.locate(high, low);
+        let (held, _) = blocks::shuffle(loader, rounds, &numbering, ends, locate, lists).await.unwrap();
+        blocks::store(loader, rounds, &numbering, held, &OriginPieces::new(loader), None).await.unwrap();
     })
     .await;
 
-    let key = |shard: ShardId, index| (numbering.location(shard.index(), index) / i64::from(SPACING)) as u32;
+    let key = |shard: ShardId, index| (numbering.location(shard.index(), index) / spacing) as u32;
     let mut stored = BTreeSet::new();
     for topology in topologies.0.lock().iter() {
-        for other in (0..SHARDS as u32).map(ShardId) {
+        for other in (0..shards as u32).map(ShardId) {
             topology.edges(other, |near, far, leaves| {
                 let [near, far] = [key(topology.shard(), near), key(other, far)];
                 stored.insert(if leaves { (near, far) } else { (far, near) });

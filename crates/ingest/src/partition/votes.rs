@@ -117,6 +117,11 @@ impl Standing {
     }
 
     #[inline]
+    pub fn votes(self) -> f32 {
+        f32::from_bits((self.0 >> 32) as u32)
+    }
+
+    #[inline]
     pub fn candidate(self) -> u32 {
         !(self.0 as u32)
     }
@@ -145,6 +150,10 @@ pub enum Draw {
     Overflows,
     WaitsToMove,
     Moves,
+    Rounding,
+    Whim,
+    Anywhere,
+    Priced,
 }
 
 impl Draw {

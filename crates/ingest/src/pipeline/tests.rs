@@ -53,6 +53,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
             address: format!("node{}:1", exchange.rank()).into(),
             backups: vec![None; SHARDS as usize / NODES],
             earlier: None,
+            numbered: None,
             origins: Default::default(),
             saved: Saved::default(),
             ranks: (0..SHARDS).map(|shard| shard % NODES as u32).collect(),
@@ -64,7 +65,7 @@ async fn load_star(id_prefix: &str, leaves: usize, isolated: usize) -> Vec<Resul
         };
         let mut loader = Loader::new(load, Discard);
         loader.max_shard_vertices = MOST_VERTICES;
-        run(loader, exchange, Saved::default(), None, oneshot::channel().0)
+        run(loader, exchange, Saved::default(), oneshot::channel().0)
     });
     futures::future::join_all(nodes).await
 }

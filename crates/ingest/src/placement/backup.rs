@@ -24,7 +24,7 @@ impl Backup {
     /// Replaces what was kept with `placement`.
     pub async fn save(&self, loader: &Loader, rounds: &mut Rounds, placement: &Placement) -> Result<()> {
         let send = |local: usize, outbox: &Outbox| {
-            let Some(other) = loader.backups[local] else { return Ok(()) };
+            let Some(&Some(other)) = loader.backups.iter().cycle().nth(local) else { return Ok(()) };
             let message = Frame::new(loader.shards.local()[local])
                 .value(placement.hub_degree)
                 .numbers(placement.shards[local].iter().copied())

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Sums};
+use phantom_format::graph::ShardId;
 
 use super::Placement;
 use crate::budget::Portion;
@@ -20,103 +21,141 @@ use crate::vertices::Vertices;
 const DEGREE_SORTED_RUN: usize = 1 << 10;
 
 /// What a migration holds for a vertex in its hash shard, and for one in its new shard.
-const BYTES_A_HASHED_VERTEX: usize = 28;
+const BYTES_A_HASHED_VERTEX: usize = 32;
 const BYTES_A_MIGRANT: usize = size_of::<Migrant>() + size_of::<i64>();
 
 /// A vertex that has come to its new shard.
-struct Migrant {
-    key: i64,
-    degree: u32,
-    position: u32,
-    hash_shard: u32,
+pub struct Migrant {
+    pub key: i64,
+    pub degree: u32,
+    pub position: u32,
+    pub hash_shard: u32,
     /// Its rank in its hash shard.
-    rank: u32,
+    pub rank: u32,
 }
 
 /// Where vertices have migrated to.
 pub struct Migrated {
     pub numbering: Numbering,
     /// By local shard and rank, the locations of the vertices that hash to this node.
-    pub locations: Vec<Vec<u32>>,
+    pub locations: Vec<Vec<i64>>,
 }
 
-/// Moves the vertices as `placement` says, and stores their ids. Returns nothing, on all nodes, if they would not fit.
-pub async fn migrate(
+/// A placement that fits, and the vertices that are to move.
+pub struct Migration<'a> {
+    pub loader: &'a Loader,
+    pub vertices: &'a Vertices,
+    /// With the vertices that have no edge.
+    pub placement: Placement,
+    pub numbering: Numbering,
+    pub string_ids: Option<&'a mut StringIds>,
+}
+
+impl<'a> Migration<'a> {
+    /// Returns nothing, on all nodes, if the vertices would not fit.
+    pub async fn plan(
+        loader: &'a Loader,
+        rounds: &mut Rounds,
+        vertices: &'a Vertices,
+        mut placement: Placement,
+        string_ids: Option<&'a mut StringIds>,
+    ) -> Result<Option<Self>> {
+        let numbering = number_if_it_fits(loader, rounds, vertices, &mut placement).await?;
+        Ok(numbering.map(|numbering| Self { loader, vertices, placement, numbering, string_ids }))
+    }
+
+    /// Moves all the vertices, and stores their ids.
+    pub async fn carry_out(self, rounds: &mut Rounds) -> Result<Migrated> {
+        let Self { loader, vertices, placement, numbering, mut string_ids } = self;
+        if let Some(string_ids) = &mut string_ids {
+            string_ids.migrate(loader, rounds, &vertices.keys(), &placement.shards).await?;
+        }
+        let migrants = send_vertices(loader, rounds, vertices, &placement, &numbering).await?;
+        let hub_degree = placement.hub_degree;
+        drop(placement);
+        let arrange = |_, migrants: &mut Vec<Migrant>| {
+            sort_into_index_order(migrants, hub_degree);
+            Ok(())
+        };
+        let locations = loader.shards.local().iter().map(|&shard| vec![0; vertices.sizes[shard]]).collect();
+        let blank = Migrated { numbering, locations };
+        give_indices(loader, rounds, migrants, blank, string_ids.as_deref(), arrange).await
+    }
+}
+
+/// Has `arrange` put each local shard's `migrants` in the order of their indices, and stores their ids. It adds their locations to
+/// those that are known. One whose hash shard is [none](no_shard) is among those.
+pub async fn give_indices(
     loader: &Loader,
     rounds: &mut Rounds,
-    vertices: &Vertices,
-    mut placement: Placement,
-    mut string_ids: Option<&mut StringIds>,
-) -> Result<Option<Migrated>> {
+    migrants: Vec<Mutex<Vec<Migrant>>>,
+    Migrated { numbering, locations }: Migrated,
+    string_ids: Option<&StringIds>,
+    arrange: impl Fn(usize, &mut Vec<Migrant>) -> Result<()> + Sync,
+) -> Result<Migrated> {
     let shards = &loader.shards;
-    for (local, &shard) in shards.local().iter().enumerate() {
-        placement.shards[local].resize(vertices.sizes[shard], shard as u32);
-        placement.positions[local].resize(vertices.sizes[shard], u32::MAX);
-    }
-    let Some(numbering) = number_if_it_fits(loader, rounds, vertices, &placement).await? else {
-        return Ok(None);
-    };
-    if let Some(string_ids) = &mut string_ids {
-        let keys = Vec::from_iter(vertices.local.iter().map(|hashed| &hashed.keys[..]));
-        string_ids.migrate(loader, rounds, &keys, &placement.shards).await?;
-    }
-    let migrants = send_vertices(loader, rounds, vertices, &placement, &numbering).await?;
-    let hub_degree = placement.hub_degree;
-    drop(placement);
-
-    let string_ids = string_ids.as_deref();
     let send_locations = |local: usize, outbox: &Outbox| {
         let mut migrants = std::mem::take(&mut *migrants[local].lock());
-        sort_into_index_order(&mut migrants, hub_degree);
+        arrange(local, &mut migrants)?;
         let hash_shards = Vec::from_iter(migrants.iter().map(|migrant| migrant.hash_shard));
-        let by_hash_shard = Buckets::new(shards.count(), &hash_shards, 0u32..);
-        let shard = shards.local()[local];
+        let by_hash_shard = Buckets::new(shards.count() + 1, &hash_shards, 0u32..);
+        let shard = loader.builders.local()[local];
         shards.scatter(outbox, &by_hash_shard, |frame, indices| {
             frame
                 .numbers(indices.iter().map(|&index| migrants[index as usize].rank))
                 .numbers(indices.iter().map(|&index| numbering.location(shard, index)))
         })?;
         let keys = Vec::from_iter(migrants.iter().map(|migrant| migrant.key));
-        numbering::store_ids(loader, local, &keys, string_ids)
-    };
-    let locations =
-        Vec::from_iter(shards.local().iter().map(|&shard| Mutex::new(vec![0; vertices.sizes[shard]])));
-    let receive_locations = |_, message: &mut FrameReader| {
-        let mut locations = locations[shards.recipient(message)?].lock();
-        for (rank, location) in message.numbers()?.into_iter().zip(message.numbers()?) {
-            *locations.get_mut(rank as usize).ok_or_else(Error::malformed)? = location as u32;
+        for (piece, bytes) in numbering::encode_ids(shard, &keys, string_ids)? {
+            loader.output.push(ShardId(shard as u32), piece, bytes);
         }
         Ok(())
     };
-    rounds.exchange(loader.local_shards(), (), send_locations, receive_locations).await?;
-    Ok(Some(Migrated { numbering, locations: locations.into_iter().map(Mutex::into_inner).collect() }))
+    let locations = Vec::from_iter(locations.into_iter().map(Mutex::new));
+    let receive_locations = |_, message: &mut FrameReader| {
+        let mut locations = locations[shards.recipient(message)?].lock();
+        for (rank, location) in message.numbers()?.into_iter().zip(message.numbers()?) {
+            *locations.get_mut(rank as usize).ok_or_else(Error::malformed)? = location;
+        }
+        Ok(())
+    };
+    rounds.exchange(migrants.len(), (), send_locations, receive_locations).await?;
+    Ok(Migrated { numbering, locations: locations.into_iter().map(Mutex::into_inner).collect() })
+}
+
+/// Stands for the shard of a vertex of which nothing need be sent.
+pub fn no_shard(loader: &Loader) -> u32 {
+    loader.shards.count() as u32
 }
 
 /// The numbering that `placement` leads to, if every shard can number and every node can hold the vertices that it
-/// would have. A load that fits by hash must not fail for having been placed.
+/// would have. A load that fits by hash must not fail for having been placed. It adds the vertices with no edge to `placement`.
 async fn number_if_it_fits(
     loader: &Loader,
     rounds: &mut Rounds,
     vertices: &Vertices,
-    placement: &Placement,
+    placement: &mut Placement,
 ) -> Result<Option<Numbering>> {
+    for (local, &shard) in loader.shards.local().iter().enumerate() {
+        placement.shards[local].resize(vertices.sizes[shard], shard as u32);
+        placement.positions[local].resize(vertices.sizes[shard], u32::MAX);
+    }
     let mut sizes = vec![0; loader.shards.count()];
     placement.shards.iter().flatten().for_each(|&shard| sizes[shard as usize] += 1);
     let Sums(sizes) = rounds.reduce(Sums(sizes)).await?;
     let sizes = Vec::from_iter(sizes.into_iter().map(|size| size as usize));
     let numbering = Numbering::new(&sizes);
 
-    let bytes =
-        |&shard: &usize| BYTES_A_HASHED_VERTEX * vertices.sizes[shard] + BYTES_A_MIGRANT * sizes[shard];
-    let is_too_full = loader.shards.local().iter().map(bytes).sum::<usize>()
+    let hashed: usize = loader.shards.local().iter().map(|&shard| vertices.sizes[shard]).sum();
+    let migrants: usize = loader.builders.local().iter().map(|&shard| sizes[shard]).sum();
+    let is_too_full = BYTES_A_HASHED_VERTEX * hashed + BYTES_A_MIGRANT * migrants
         > loader.budget.of(Portion::Vertices)
-        || sizes.iter().any(|&size| size > loader.max_shard_vertices)
-        || numbering.vertices() > i64::from(u32::MAX);
+        || sizes.iter().any(|&size| size > loader.max_shard_vertices);
     Ok((rounds.sum([is_too_full.into()]).await? == [0]).then_some(numbering))
 }
 
 /// Returns the vertices that came to each local shard, in no particular order.
-async fn send_vertices(
+pub async fn send_vertices(
     loader: &Loader,
     rounds: &mut Rounds,
     vertices: &Vertices,
@@ -127,8 +166,8 @@ async fn send_vertices(
     let send = |local: usize, outbox: &Outbox| {
         let hashed = &vertices.local[local];
         let positions = &placement.positions[local];
-        let by_new_shard = Buckets::new(shards.count(), &placement.shards[local], 0u32..);
-        shards.scatter(outbox, &by_new_shard, |frame, ranks| {
+        let by_new_shard = Buckets::new(shards.count() + 1, &placement.shards[local], 0u32..);
+        loader.builders.scatter(outbox, &by_new_shard, |frame, ranks| {
             frame
                 .value(shards.local()[local])
                 .numbers(ranks.iter().copied())
@@ -138,9 +177,9 @@ async fn send_vertices(
         })
     };
     let room = |&shard: &usize| Mutex::new(Vec::with_capacity(numbering.size(shard)));
-    let migrants = Vec::from_iter(shards.local().iter().map(room));
+    let migrants = Vec::from_iter(loader.builders.local().iter().map(room));
     let receive = |_, message: &mut FrameReader| {
-        let local = shards.recipient(message)?;
+        let local = loader.builders.recipient(message)?;
         let hash_shard = shards.read_shard(message)? as u32;
         let ranks = message.numbers()?;
         let keys = message.numbers()?;

@@ -13,11 +13,10 @@ pub mod migrate;
 pub mod record;
 mod vote;
 
-use phantom_runtime::Workers;
-
 use crate::edges::Edges;
 use crate::ends::EndValues;
 use crate::ghosts::Ghosts;
+use crate::loader::Loader;
 use crate::vertices::Vertices;
 
 /// One node's part of a graph whose vertices are spread by hash, and whose edges are where they were read.
@@ -29,11 +28,16 @@ pub struct HashedGraph<'a> {
 }
 
 impl HashedGraph<'_> {
+    /// By rank, the degrees of a local shard's vertices that have an edge.
+    pub fn linked_degrees(&self, loader: &Loader, local: usize) -> &[u32] {
+        &self.vertices.local[local].degrees[..self.vertices.linked[loader.shards.local()[local]]]
+    }
+
     /// Values for the ends of the edges, from a `value` for each vertex by its local shard and rank.
-    pub fn end_values(&self, workers: &Workers, value: impl Fn(usize, usize) -> u32 + Sync) -> EndValues<'_> {
+    pub fn end_values(&self, loader: &Loader, value: impl Fn(usize, usize) -> u32 + Sync) -> EndValues<'_> {
         let shards = self.vertices.local.iter().enumerate();
-        let own = workers.map(shards, |(local, shard)| shard.by_ordinal(|rank| value(local, rank)));
-        EndValues::new(self.edges, &self.ghosts, own)
+        let own = loader.workers.map(shards, |(local, shard)| shard.by_ordinal(|rank| value(local, rank)));
+        EndValues::new(loader, self.edges, self.ghosts.clone(), own)
     }
 }
 

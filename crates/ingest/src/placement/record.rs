@@ -1,35 +1,17 @@
 //! What is recorded of a placement, so that a later load can keep it and tell when it has decayed.
 
 use phantom_bsp::{Result, Sums};
-use serde::{Deserialize, Serialize};
 
 use super::Placement;
 use crate::loader::{Loader, Rounds};
+use crate::records::placement::{Record, WHOLE};
 use crate::vertices::Vertices;
-
-/// Shares are stored as so many parts of a whole.
-pub const WHOLE: f64 = 1e9;
 
 /// A shard that has gained more than this is crowded.
 const CROWDED: f64 = 1.02;
 
 /// A vertex's shard and index in the earlier snapshot, and whether it has its turn to move.
 pub type OldPlace = Option<(u32, u32, bool)>;
-
-/// What a later load must know of a snapshot's placement, besides its ids.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Record {
-    /// By shard, how many of its vertices have an edge. They come first, and only they were placed.
-    pub linked: Vec<u32>,
-    /// How many loads in a row have kept the placement since it was searched for.
-    pub age: u32,
-    /// The share of the edges that lay within one shard then.
-    pub inside: u32,
-    /// Each shard's share of the weight then.
-    pub weights: Vec<u32>,
-    /// The shards that have gained much weight since, ascending. No old vertex moves to them.
-    pub crowded: Vec<u32>,
-}
 
 /// By shard, how many linked vertices a placement gives it, and their degrees.
 pub struct Weights {
@@ -56,6 +38,12 @@ impl Weights {
         Ok(Self { vertices, degrees })
     }
 
+    /// With so many more `ends` of edges in each shard.
+    pub fn with_ends(mut self, ends: &[u64]) -> Self {
+        self.degrees.iter_mut().zip(ends).for_each(|(degrees, ends)| *degrees += ends);
+        self
+    }
+
     /// Half of the weight is for vertices and half for edges, as in a search.
     pub fn shares(&self) -> Vec<u32> {
         let [vertices, degrees] =
@@ -66,15 +54,9 @@ impl Weights {
         self.vertices.iter().zip(&self.degrees).map(share).collect()
     }
 
-    /// The record of a placement that was searched for, and leaves this share of the edges `inside` one shard.
-    pub fn searched(&self, inside: f64) -> Record {
-        Record {
-            linked: self.linked(),
-            age: 0,
-            inside: (WHOLE * inside) as u32,
-            weights: self.shares(),
-            crowded: Vec::new(),
-        }
+    /// The record of a placement that was searched for, as far as it is known before the edges are in their blocks.
+    pub fn searched(&self) -> Record {
+        Record { linked: self.linked(), weights: self.shares(), ..Record::default() }
     }
 
     /// The record of a placement that was kept. It is still judged by the last search, so decay adds up.

@@ -7,16 +7,18 @@
 //! in which they arrive. An edge to a busy vertex says little, and costs little when it is cut.
 
 use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
-use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result};
+use phantom_bsp::{Buckets, Error, FrameReader, Outbox, Result, Turns};
 
-use super::record::{OldPlace, Record};
+use super::record::OldPlace;
 use super::{HashedGraph, Placement};
 use crate::edges::Ends;
-use crate::ends::SectionValues;
+use crate::edges::located::SectionValues;
 use crate::loader::{Loader, Rounds};
+use crate::records::placement::Record;
 
 const PROGRESS: Range<f64> = 0.45..0.55;
 
@@ -141,7 +143,7 @@ pub async fn place(
         Ok(())
     };
     let role = |local: usize, rank: usize| roles[local].0.get(rank).copied().unwrap_or(0);
-    graph.end_values(&loader.workers, role).exchange(loader, rounds, PROGRESS, send, receive).await?;
+    graph.end_values(loader, role).exchange(loader, rounds, PROGRESS, send, Turns::of(receive)).await?;
     let [between_voters, inside] = rounds.sum([between_voters, inside].map(AtomicU64::into_inner)).await?;
 
     let place_shard = |local: usize| -> (Vec<u32>, Vec<u32>) {

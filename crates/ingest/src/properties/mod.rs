@@ -14,10 +14,9 @@ use phantom_bsp::{Gathered, Result};
 use phantom_transport::Exchange;
 use tracing::debug;
 
-use crate::loader::{Loader, Rounds};
+use crate::loader::{Loader, Rounds, agree};
 use crate::numbering::Numbering;
 use crate::output::Stored;
-use crate::pipeline::agree;
 use crate::summary::Summary;
 use crate::vertex_ids::RowLocations;
 

@@ -29,17 +29,20 @@ impl StringIds {
         hashed: Vec<Strings>,
     ) -> Result<(Self, Vec<Vec<i64>>)> {
         let keys = sort::rank(loader, rounds, &hashed).await?;
-        let ids = loader.budget.spill_buffer(Portion::Small);
+        let own = Self { ids: loader.budget.spill_buffer(Portion::Small) };
         let keep = |(local, strings): (usize, Strings)| {
-            for (keys, first) in keys[local].chunks(IDS_A_FRAME).zip((0..).step_by(IDS_A_FRAME)) {
-                let strings = (first..first + keys.len()).map(|ordinal| strings.get(ordinal));
-                let frame = Frame::default().numbers(keys.iter().copied()).strings(strings);
-                ids.put(loader.shards.local()[local] as u64, &frame)?;
-            }
-            Ok(())
+            own.add(loader.shards.local()[local], &keys[local], |ordinal| strings.get(ordinal))
         };
         loader.workers.map(hashed.into_iter().enumerate(), keep).into_iter().collect::<Result<()>>()?;
-        Ok((Self { ids }, keys))
+        Ok((own, keys))
+    }
+
+    /// Adds some `keys` to one of this node's shards. `id` gives that of the key with some position.
+    pub fn add<'a>(&self, shard: usize, keys: &[i64], id: impl Fn(usize) -> &'a [u8] + Copy) -> Result<()> {
+        keys.chunks(IDS_A_FRAME).zip((0..).step_by(IDS_A_FRAME)).try_for_each(|(keys, first)| {
+            let strings = (first..first + keys.len()).map(id);
+            self.ids.put(shard as u64, &Frame::default().numbers(keys.iter().copied()).strings(strings))
+        })
     }
 
     /// The ids of one of this node's shards, in the order of its `keys`. They can be taken only once.
@@ -47,7 +50,8 @@ impl StringIds {
         take_ids(&self.ids, shard, keys).map(text_column)
     }
 
-    /// Sends the ids from their hash shards to their `new_shards`. Those and the `keys` are by local shard and rank.
+    /// Sends the ids from their hash shards to their `new_shards`. Those are by local shard and rank. An id that has
+    /// [none](crate::placement::migrate::no_shard) is dropped.
     pub async fn migrate(
         &mut self,
         loader: &Loader,
@@ -60,8 +64,8 @@ impl StringIds {
         let send = |local: usize, outbox: &Outbox| {
             let keys = keys[local];
             let ids = take_ids(&hashed, shards.local()[local], keys)?;
-            let by_shard = Buckets::new(shards.count(), &new_shards[local], 0usize..);
-            shards.scatter(outbox, &by_shard, |frame, rows| {
+            let by_shard = Buckets::new(shards.count() + 1, &new_shards[local], 0usize..);
+            loader.builders.scatter(outbox, &by_shard, |frame, rows| {
                 frame.numbers(rows.iter().map(|&row| keys[row])).strings(rows.iter().map(|&row| ids.get(row)))
             })
         };

@@ -26,7 +26,7 @@ async fn load_spec(tables: &[&str]) -> Result<u64, String> {
             paths: vec![path.display().to_string()],
             ids: vec![(None, None); 1 + usize::from(has_edges)],
             filter: has_edges.then(|| "src > 5".into()),
-            edge_type: None,
+            ..SpecTable::default()
         }
     };
     outcome(Input { spec: tables.iter().enumerate().map(table).collect(), ..Input::default() }).await

@@ -4,17 +4,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_format::graph::{Piece, ShardId, build_shards, decode_keys, link_shards};
+use phantom_format::graph::{
+    Edits, MergedRows, Piece, RowIndex, SegmentBlocks, SegmentRows, ShardId, SourceChunk, build_shards,
+    decode_edge_column, decode_keys, decode_starts, encode_plain_edge_column, encode_starts, link_shards,
+};
 use phantom_ingest::{
-    Carry, Earlier, Error, Load, OriginRecord, Origins, Saved, Sink, Source, Summary, VertexTable,
-    load_topology,
+    Earlier, Error, Inheritance, Load, Numbered, OfferedSegment, OriginRecord, Origins, Pace, Saved, Sink,
+    Source, Summary, VertexTable, load_topology,
 };
 use phantom_runtime::Workers;
 use phantom_storage::{Disk, File, Folder, FreeSpace, Scratch};
-use phantom_tables::Input;
+use phantom_tables::{Input, Origin};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Cluster {
@@ -28,6 +32,8 @@ pub struct Cluster {
     pub hurried: usize,
     /// What the scratch disk says that it has free.
     pub free_disk: u64,
+    /// Whether the first node says that it has read far more slowly than the others.
+    pub has_slow_node: bool,
 }
 
 pub const SMALL: Cluster = Cluster {
@@ -38,6 +44,7 @@ pub const SMALL: Cluster = Cluster {
     full_disk: None,
     hurried: 0,
     free_disk: u64::MAX,
+    has_slow_node: false,
 };
 
 type Pieces = BTreeMap<(ShardId, Piece), Bytes>;
@@ -48,9 +55,14 @@ type SplitPieces = BTreeMap<(usize, u64), Bytes>;
 struct Collect {
     pieces: Arc<Mutex<Pieces>>,
     splits: Arc<Mutex<SplitPieces>>,
-    earlier_pieces: Pieces,
+    /// Those of the earlier snapshot, whose own is the last.
+    segments: Vec<Segment>,
     refuses: Option<Piece>,
     has_little_work: bool,
+    pace: Pace,
+    /// The pieces of the attempt that this one goes on from.
+    resumed: Arc<Pieces>,
+    numbered: Arc<Mutex<Option<Arc<Numbered>>>>,
 }
 
 impl Sink for Collect {
@@ -65,11 +77,27 @@ impl Sink for Collect {
     }
 
     async fn earlier_piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
-        self.earlier_pieces.get(&(shard, piece)).cloned()
+        self.segments.last()?.pieces.get(&(shard, piece)).cloned()
+    }
+
+    async fn segment_piece(&self, place: usize, shard: ShardId, piece: Piece) -> Option<Bytes> {
+        self.segments[place].piece(shard, piece)
     }
 
     fn progress(&self, fraction: f64) {
         assert!((0.0..=1.0).contains(&fraction));
+    }
+
+    fn pace(&self) -> Pace {
+        self.pace
+    }
+
+    fn end_ids(&self, numbered: Option<&Numbered>) {
+        *self.numbered.lock() = numbered.cloned().map(Arc::new);
+    }
+
+    async fn numbered_piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
+        self.resumed.get(&(shard, piece)).cloned()
     }
 
     fn has_little_work(&self) -> bool {
@@ -114,16 +142,35 @@ impl Disk for ScratchDisk {
     }
 }
 
+/// All that one load has stored.
+#[derive(Clone, Debug)]
+pub struct Segment {
+    pub pieces: Pieces,
+    pub rows: u64,
+    origin_pieces: Vec<u32>,
+}
+
+impl Segment {
+    fn piece(&self, shard: ShardId, piece: Piece) -> Option<Bytes> {
+        let blocks = self.pieces.get(&(shard, Piece::BLOCKS)).filter(|_| piece == Piece::TOPOLOGY);
+        blocks.or(self.pieces.get(&(shard, piece))).cloned()
+    }
+}
+
 #[derive(Debug)]
 pub struct Snapshot {
     pub summary: Summary,
+    /// As a reader finds them, without the origins.
     pub pieces: Pieces,
-    /// These are apart from the rest, because they depend on which node read what.
-    pub origin_pieces: Pieces,
+    /// Its own is the last.
+    pub segments: Vec<Segment>,
     pub splits: SplitPieces,
     origins: Vec<OriginRecord>,
-    /// How many of those were carried over.
-    pub carried: usize,
+    /// How many of those were not read.
+    pub inherited: usize,
+    numbered: Option<Arc<Numbered>>,
+    /// By rank, what the rounds of the topology have sent.
+    pub bytes_sent: Vec<u64>,
 }
 
 impl Cluster {
@@ -148,7 +195,18 @@ impl Cluster {
         self.run(source, parts, None).await
     }
 
-    fn ranks(self) -> Vec<u32> {
+    /// One that goes on from the ids that an `earlier` attempt has stored. The shards are built by these `ranks`.
+    pub async fn resume(
+        self,
+        source: &Source,
+        parts: &[(Vec<usize>, Saved)],
+        ranks: &[u32],
+        earlier: &Snapshot,
+    ) -> Result<Snapshot, Error> {
+        self.run_on(source, parts, ranks, None, Some(earlier)).await
+    }
+
+    pub fn ranks(self) -> Vec<u32> {
         (0..self.shards).map(|shard| shard * self.nodes as u32 / self.shards).collect()
     }
 
@@ -158,19 +216,33 @@ impl Cluster {
         parts: &[(Vec<usize>, Saved)],
         earlier: Option<&Snapshot>,
     ) -> Result<Snapshot, Error> {
+        self.run_on(source, parts, &self.ranks(), earlier, None).await
+    }
+
+    async fn run_on(
+        self,
+        source: &Source,
+        parts: &[(Vec<usize>, Saved)],
+        ranks: &[u32],
+        earlier: Option<&Snapshot>,
+        resumed: Option<&Snapshot>,
+    ) -> Result<Snapshot, Error> {
+        let resumed_pieces = Arc::new(resumed.map(|it| it.pieces.clone()).unwrap_or_default());
+        let numbered = Arc::<Mutex<Option<_>>>::default();
         let id_piece = if source.has_text_ids() { Piece::IDS } else { Piece::KEYS };
         let stored =
             earlier.iter().flat_map(|earlier| &earlier.pieces).filter(|((_, piece), _)| *piece == id_piece);
-        let earlier_pieces = Pieces::from_iter(
-            earlier.iter().flat_map(|it| [it.pieces.clone(), it.origin_pieces.clone()]).flatten(),
-        );
-        let own_origins = source.origins();
-        let carry = earlier.and_then(|earlier| earlier.lend(source));
-        let carried = carry.iter().flat_map(|carry| &carry.origins).flatten();
-        let carried = Vec::from_iter(carried.map(|&(origin, _)| own_origins[origin as usize].splits.clone()));
+        let segments = earlier.map_or(Vec::new(), |earlier| earlier.segments.clone());
+        let runs = earlier.iter().flat_map(|it| &it.origins).filter_map(OriginRecord::run);
+        let own_origins = source.origins_like(&Vec::from_iter(runs));
+        let inheritance = earlier
+            .filter(|it| it.shards().count() == self.shards as usize)
+            .and_then(|it| it.lend(source, &own_origins));
+        let skipped = inheritance.iter().flat_map(Inheritance::origins);
+        let skipped = Vec::from_iter(skipped.map(|&(origin, _)| own_origins[origin as usize].splits.clone()));
         // Only here may a node lack a shard in which to store self-loops.
-        let tracked = own_origins.iter().filter(|_| self.nodes <= self.shards as usize);
-        let origins = Arc::new(Origins { first_splits: tracked.map(|it| it.splits.start).collect(), carry });
+        let tracked = if self.nodes <= self.shards as usize { &own_origins[..] } else { &[] };
+        let origins = Arc::new(Origins::new(tracked, inheritance));
         let id_bytes = stored.map(|(_, bytes)| bytes.len() as u64).max().unwrap_or(0);
         let record = earlier.and_then(|earlier| earlier.summary.placement.clone());
         let earlier = record.map(|record| Earlier { record, id_bytes });
@@ -183,72 +255,142 @@ impl Cluster {
             _path: folder,
         }));
         let others = phantom_transport::loopback(self.nodes).await;
-        let nodes =
-            phantom_transport::loopback(self.nodes).await.into_iter().zip(others).map(|(exchange, other)| {
-                let refuses =
-                    self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
-                let has_little_work = exchange.rank() < self.hurried;
-                let (mut splits, saved) = parts[exchange.rank()].clone();
-                splits.retain(|split| !carried.iter().any(|splits| splits.contains(split)));
-                let is_shared =
-                    |split: &usize| parts.iter().filter(|(splits, _)| splits.contains(split)).count() > 1;
-                let part = Load {
-                    source: Arc::new(source.clone()).share(&splits),
-                    shared_splits: splits.iter().copied().filter(is_shared).collect(),
-                    splits,
-                    earlier: earlier.clone(),
-                    origins: origins.clone(),
-                    saved,
-                    may_read: true,
-                    address: format!("node{}:1", exchange.rank()).into(),
-                    backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
-                    ranks: self.ranks(),
-                    exchange,
-                    workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
-                    input: Default::default(),
-                    memory: self.memory,
-                    scratch: scratch.clone(),
-                };
-                let sink = Collect {
-                    pieces: Arc::clone(&pieces),
-                    splits: split_pieces.clone(),
-                    earlier_pieces: earlier_pieces.clone(),
-                    refuses,
-                    has_little_work,
-                };
-                let (hand_over, table) = futures::channel::oneshot::channel::<VertexTable>();
-                let store_properties =
-                    async { table.await.map_err(|_| Error::malformed())?.store(|| other).await };
-                let both = futures::future::join(load_topology(part, sink, hand_over), store_properties);
-                async {
-                    let (summary, stored) = both.await;
-                    summary.and_then(|summary| Ok(stored?.unwrap().add_to(summary)))
-                }
-            });
+        let exchanges = phantom_transport::loopback(self.nodes).await;
+        let nodes = exchanges.iter().cloned().zip(others).map(|(exchange, other)| {
+            let refuses = self.full_disk.filter(|&(rank, _)| rank == exchange.rank()).map(|(_, piece)| piece);
+            let rows = if self.has_slow_node && exchange.rank() == 0 { 1 } else { 100 };
+            let has_little_work = exchange.rank() < self.hurried;
+            let (mut splits, saved) = parts[exchange.rank()].clone();
+            splits.retain(|split| !skipped.iter().any(|splits| splits.contains(split)));
+            let is_shared =
+                |split: &usize| parts.iter().filter(|(splits, _)| splits.contains(split)).count() > 1;
+            let part = Load {
+                source: Arc::new(source.clone()).share(&splits),
+                shared_splits: splits.iter().copied().filter(is_shared).collect(),
+                splits,
+                earlier: earlier.clone(),
+                numbered: resumed.and_then(|it| it.numbered.clone()),
+                origins: origins.clone(),
+                saved,
+                may_read: true,
+                address: format!("node{}:1", exchange.rank()).into(),
+                backups: vec![Some((exchange.rank() + 1) % self.nodes); self.shards as usize],
+                ranks: ranks.to_vec(),
+                exchange,
+                workers: if self.threads == 0 { Workers::inline() } else { Workers::new(self.threads) },
+                input: Default::default(),
+                memory: self.memory,
+                scratch: scratch.clone(),
+            };
+            let sink = Collect {
+                pieces: Arc::clone(&pieces),
+                splits: split_pieces.clone(),
+                segments: segments.clone(),
+                refuses,
+                has_little_work,
+                pace: Pace { rows, time: Duration::from_secs(60) },
+                resumed: resumed_pieces.clone(),
+                numbered: Arc::clone(&numbered),
+            };
+            let (hand_over, table) = futures::channel::oneshot::channel::<VertexTable>();
+            let store_properties =
+                async { table.await.map_err(|_| Error::malformed())?.store(|| other).await };
+            let both = futures::future::join(load_topology(part, sink, hand_over), store_properties);
+            async {
+                let (summary, stored) = both.await;
+                summary.and_then(|summary| Ok(stored?.unwrap().add_to(summary)))
+            }
+        });
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
-        let (pieces, origin_pieces) = std::mem::take(&mut *pieces.lock())
-            .into_iter()
-            .partition(|((_, piece), _)| *piece < Piece::origins(0));
+        let summary = outcomes.remove(0)?;
+        let mut pieces = std::mem::take(&mut *pieces.lock());
+        let records = source.record_origins(&own_origins, &summary.tallies, origins.inheritance.as_ref());
+        let inherited = origins.inheritance.iter().flat_map(|it| &it.segments);
+        let mut segments = Vec::from_iter(inherited.map(|segment| segments[segment.place].clone()));
+        segments.push(Segment {
+            pieces: pieces.clone(),
+            rows: records.iter().map(OriginRecord::own_rows).sum(),
+            origin_pieces: summary.shards.iter().map(|shard| shard.origin_pieces as u32).collect(),
+        });
+        pieces.retain(|&(_, piece), _| piece < Piece::origins(0));
         let splits = std::mem::take(&mut *split_pieces.lock());
-        outcomes.remove(0).map(|summary| Snapshot {
-            origins: source.record_origins(&own_origins, &summary.tallies),
-            carried: carried.len(),
-            origin_pieces,
+        let mut snapshot = Snapshot {
+            origins: records,
+            inherited: skipped.len(),
+            segments,
             summary,
             pieces,
             splits,
-        })
+            numbered: numbered.lock().take(),
+            bytes_sent: exchanges.iter().map(|it| it.stats().bytes_sent).collect(),
+        };
+        if snapshot.segments.len() > 1 {
+            Vec::from_iter(snapshot.shards()).into_iter().for_each(|shard| snapshot.merge(shard, source));
+        }
+        Ok(snapshot)
     }
 }
 
 impl Snapshot {
-    /// What a load of `source` can carry over from it.
-    fn lend(&self, source: &Source) -> Option<Carry> {
-        let origins = source.match_origins(&source.origins(), &self.origins);
-        let shards = self.summary.shards.iter().map(|it| (it.vertices, it.origin_pieces as u32)).collect();
-        origins.iter().any(Option::is_some).then_some(Carry { origins, shards })
+    /// What a load of `source` can inherit from it.
+    fn lend(&self, source: &Source, origins: &[Origin]) -> Option<Inheritance> {
+        let offered =
+            self.segments.iter().map(|it| OfferedSegment { rows: it.rows, origin_pieces: &it.origin_pieces });
+        let segments = source.choose_segments(origins, &self.origins, &Vec::from_iter(offered));
+        (!segments.is_empty()).then(|| Inheritance {
+            segments,
+            edited_segments: self.segments.len() - 1,
+            vertices: self.summary.shards.iter().map(|shard| shard.vertices).collect(),
+            id_bytes: 0,
+            was_hurried: self.summary.was_hurried,
+        })
+    }
+
+    /// One shard's edits to the segments that it inherits.
+    pub fn edits(&self, shard: ShardId) -> Edits {
+        let (own, inherited) = self.segments.split_last().unwrap();
+        Edits::decode(&own.pieces[&(shard, Piece::EDITS)], inherited.len()).unwrap()
+    }
+
+    /// Gives a shard the pieces of all its segments together.
+    fn merge(&mut self, shard: ShardId, source: &Source) {
+        let Edits(mut edits) = self.edits(shard);
+        edits.push(Vec::new());
+        let shards = self.summary.shards.len();
+        let piece = |segment: usize, piece| self.segments[segment].piece(shard, piece).unwrap();
+        let mut merged = vec![(Piece::TOPOLOGY, piece(edits.len() - 1, Piece::MERGED).to_vec())];
+        let fields = source.edge_fields();
+        if !fields.is_empty() {
+            let blocks =
+                |it: usize| SegmentBlocks::new(piece(it, Piece::TOPOLOGY), shards, &edits[it]).unwrap();
+            let rows = |it: usize| {
+                let index = RowIndex::decode(&piece(it, Piece::ROW_INDEX)).unwrap();
+                let stored = |chunk| piece(it, Piece::row_starts(chunk, fields.len()));
+                let starts = |chunk| decode_starts(&stored(chunk), index.rows_of(chunk)).unwrap();
+                SegmentRows { starts: (0..index.chunks().len()).map(starts).collect(), index }
+            };
+            let (blocks, rows): (Vec<_>, Vec<_>) = (0..edits.len()).map(|it| (blocks(it), rows(it))).unzip();
+            let rows = MergedRows::new(shard, &blocks, &rows, &Workers::inline()).unwrap();
+            merged.push((Piece::ROW_INDEX, rows.index().encode()));
+            for chunk in 0..rows.index().chunks().len() {
+                merged.push((Piece::row_starts(chunk, fields.len()), encode_starts(rows.starts(chunk))));
+                for (number, field) in fields.iter().enumerate() {
+                    let name = |chunk| Piece::edge_column(chunk, number, fields.len());
+                    let decode = |it: &SourceChunk| {
+                        decode_edge_column(&piece(it.segment, name(it.chunk)), field.kind, it.rows).unwrap()
+                    };
+                    let column = rows.gather(
+                        chunk,
+                        field.kind,
+                        &Vec::from_iter(rows.sources(chunk).iter().map(decode)),
+                    );
+                    merged.push((name(chunk), encode_plain_edge_column(&column)));
+                }
+            }
+        }
+        self.pieces.extend(merged.into_iter().map(|(piece, bytes)| ((shard, piece), bytes.into())));
     }
 
     pub fn shards(&self) -> impl Iterator<Item = ShardId> {

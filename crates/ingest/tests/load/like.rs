@@ -75,7 +75,7 @@ async fn a_placement_that_no_longer_suits_is_searched_for_again() {
     let cramped =
         load(Cluster { memory: Some(256 << 10), threads: 0, ..FOUR }, &towns()[..300], Some(&earlier)).await;
     assert_eq!(cramped.summary.not_kept, Some(NotKept::NoRoom));
-    earlier.pieces.remove(&(ShardId(5), Piece::KEYS));
+    earlier.segments[0].pieces.remove(&(ShardId(5), Piece::KEYS));
     let snapshot = load(FOUR, &towns(), Some(&earlier)).await;
     assert_eq!((age(&snapshot), snapshot.summary.not_kept), (0, Some(NotKept::Unreadable)));
 }

@@ -1,11 +1,15 @@
 //! A distributed load builds exactly the shards that one machine would.
 
-mod carrying;
 mod checks;
 mod columns;
 mod common;
 mod copies;
+mod following;
+mod hosting;
+mod inheriting;
 mod like;
+mod lookup;
+mod numbered;
 mod placement;
 mod resuming;
 mod rows;

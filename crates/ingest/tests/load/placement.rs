@@ -4,6 +4,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use phantom_format::columns::Value;
 use phantom_format::graph::{Piece, decode_column};
+use phantom_ingest::{NotPlaced, ShardSummary, Summary};
 use tempfile::tempdir;
 
 use crate::common::{Cluster, SMALL, Snapshot, csv};
@@ -11,7 +12,7 @@ use crate::{edge_files, lines};
 
 const VERTICES: u64 = 40_000;
 
-fn random(number: u64) -> u64 {
+pub fn random(number: u64) -> u64 {
     let mixed = (number ^ number >> 31).wrapping_add(1).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     (mixed ^ mixed >> 29).wrapping_mul(0xbf58_476d_1ce4_e5b9) >> 8
 }
@@ -41,6 +42,15 @@ pub fn locality(snapshot: &Snapshot, nodes: usize, edges: &[(i64, i64)]) -> (f64
     };
     let node_of = |shard: usize| shard * nodes / snapshot.summary.shards.len();
     (share(&|a, b| node_of(a.0) == node_of(b.0)), share(&|a, b| a.0 == b.0 && a.1.abs_diff(b.1) < 1500))
+}
+
+/// Each shard against the mean, with half for its vertices and half for its links.
+pub fn shares_of_weight(snapshot: &Snapshot) -> Vec<f64> {
+    let Summary { shards, vertices, .. } = &snapshot.summary;
+    let links: u64 = shards.iter().map(|shard| shard.links).sum();
+    let share =
+        |it: &ShardSummary| f64::from(it.vertices) / *vertices as f64 + it.links as f64 / links as f64;
+    shards.iter().map(|shard| share(shard) * shards.len() as f64 / 2.0).collect()
 }
 
 #[tokio::test]
@@ -156,11 +166,15 @@ async fn any_cluster_can_move_vertices() {
 
 #[tokio::test]
 async fn vertices_stay_in_their_hash_shards_without_communities_or_without_room_to_look() {
-    for (edges, memory) in [(graph(|_, luck| luck % VERTICES), None), (towns(), Some(5 << 19))] {
+    let random = graph(|_, luck| luck % VERTICES);
+    for (edges, memory, reason) in
+        [(random, None, NotPlaced::NoGain), (towns(), Some(5 << 19), NotPlaced::NoRoom)]
+    {
         let (_folder, source) = edge_files(&edges);
         let snapshot = Cluster { memory, ..SMALL }.load(&source).await.unwrap();
         snapshot.assert_is(&[], &edges);
         assert!(!snapshot.summary.by_community && snapshot.is_placed_by_hash(&[], &edges));
+        assert_eq!(snapshot.summary.not_placed, Some(reason));
     }
 }
 
@@ -236,11 +250,6 @@ async fn no_node_is_drained_by_those_that_have_the_popular_vertices() {
     let (_folder, source) = edge_files(&edges);
     let snapshot = Cluster { nodes: 32, shards: 32, threads: 1, ..SMALL }.load(&source).await.unwrap();
     assert!(snapshot.summary.by_community);
-    let shards = &snapshot.summary.shards;
-    let links: u64 = shards.iter().map(|shard| shard.links).sum();
-    let shares = shards
-        .iter()
-        .map(|it| 16.0 * (f64::from(it.vertices) / VERTICES as f64 + it.links as f64 / links as f64));
-    let shares = Vec::from_iter(shares);
+    let shares = shares_of_weight(&snapshot);
     assert!(shares.iter().all(|share| (0.92..1.06).contains(share)), "{shares:.2?}");
 }

@@ -1,5 +1,6 @@
 //! An attempt that follows the loss of a node goes on from what the others have saved.
 
+use phantom_format::graph::Piece;
 use phantom_ingest::{Error, Saved, Source};
 use phantom_tables::Input;
 
@@ -64,6 +65,19 @@ async fn edges_in_memory_are_not_kept_either_if_the_disk_could_not_take_them_bes
     Cluster { free_disk: 1 << 16, ..SMALL }.attempt(&source, &before).await.unwrap();
     std::fs::remove_file(folder.path().join("edges/0.csv")).unwrap();
     assert!(SURVIVORS.attempt(&source, &after).await.is_err());
+}
+
+#[tokio::test]
+async fn edges_that_would_crowd_the_shards_are_still_kept_until_the_vertices_are_placed() {
+    let edges = towns();
+    let (folder, source) = edge_files(&edges);
+    let tight = |cluster| Cluster { free_disk: 4 * edges.len() as u64, ..cluster };
+    let [before, after] = attempts();
+    let failing = Cluster { full_disk: Some((2, Piece::KEYS)), ..tight(SMALL) };
+    assert!(failing.attempt(&source, &before).await.is_err());
+    std::fs::remove_file(folder.path().join("edges/0.csv")).unwrap();
+    tight(SURVIVORS).attempt(&source, &after).await.unwrap().assert_is(&[], &edges);
+    assert!(tight(SURVIVORS).attempt(&source, &after).await.is_err(), "they are not kept beside the shards");
 }
 
 #[tokio::test]

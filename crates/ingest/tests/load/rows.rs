@@ -10,10 +10,10 @@ use phantom_tables::Input;
 use crate::common::{Cluster, SMALL, Snapshot};
 
 /// A source, a target, and the row's number in the input.
-type Row = (i64, i64, i64);
+pub type Row = (i64, i64, i64);
 
 /// Communities with edges both ways and self-loops, and one pair that has a third of all rows.
-fn rows(count: i64) -> Vec<Row> {
+pub fn rows(count: i64) -> Vec<Row> {
     let row = |row: i64| {
         let source = row * 7919 % 3001;
         let (source, target) =
@@ -23,7 +23,7 @@ fn rows(count: i64) -> Vec<Row> {
     (0..count).map(row).collect()
 }
 
-fn source(folder: &Path, rows: &[Row]) -> Source {
+pub fn source(folder: &Path, rows: &[Row]) -> Source {
     for (file, rows) in rows.chunks(rows.len().div_ceil(5)).enumerate() {
         let lines =
             rows.iter().map(|(source, target, number)| format!("{source},{target},x,{number},n{number}\n"));
@@ -76,7 +76,7 @@ fn stored_rows(snapshot: &Snapshot, leaving: bool) -> Vec<Row> {
     rows
 }
 
-fn assert_has(snapshot: &Snapshot, rows: &[Row]) {
+pub fn assert_has(snapshot: &Snapshot, rows: &[Row]) {
     snapshot.assert_is(&[], &Vec::from_iter(rows.iter().map(|&(source, target, _)| (source, target))));
     let kept = Vec::from_iter(rows.iter().copied().filter(|(source, target, _)| source != target));
     assert!(kept.len() < rows.len(), "some are self-loops");

@@ -16,14 +16,8 @@ use self::engine::{StoreEngine, path_at, url_of};
 use crate::vectors::FRAME_BYTES;
 use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
 
-pub const LOG_FOLDER: &str = "_delta_log";
 /// Where Spark notes that a column of strings is a `char(n)`.
 const SPARKS_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
-
-/// The folder of the table, if `path` is that of its log.
-pub fn table_of(path: &str) -> Option<&str> {
-    path.trim_end_matches('/').strip_suffix(LOG_FOLDER)?.strip_suffix('/')
-}
 
 pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
     replay(path, version, storage).map_err(|reason| {

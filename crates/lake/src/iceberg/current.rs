@@ -14,8 +14,9 @@ use std::collections::BTreeSet;
 
 use serde::Deserialize;
 
-use super::metadata::{is_metadata, json_in, name_of};
+use super::metadata::{json_in, name_of};
 use super::pointers::{self, Pointer};
+use crate::names::is_metadata;
 use crate::{Reason, Storage};
 
 const MOST_NAMED: usize = 4;
@@ -187,7 +188,7 @@ fn doubt(folder: &str, candidates: &[Candidate]) -> String {
     format!(
         "{cause}, so only its catalogue knows which metadata is current. Ask that for the path, {folder}/….metadata.json, and give \
          it in place of the table's: it is `table.metadata_location` in pyiceberg, the property `metadata_location` in Hive and Glue, \
-         and the last `file` of `TABLE.metadata_log_entries` in Spark.{}",
+         and the last `file` of `TABLE.metadata_log_entries` in Spark. If it is a REST catalogue, give iceberg://CATALOGUE/NAMESPACE.TABLE.{}",
         pointers.concat()
     )
 }

@@ -15,19 +15,9 @@ const LATEST_FORMAT: u64 = 3;
 /// The types of that format which the crate does not know.
 const NEW_TYPES: [&str; 4] = ["unknown", "variant", "geometry", "geography"];
 
-/// Whether a name is that of a file of metadata.
-pub fn is_metadata(name: &str) -> bool {
-    name.ends_with(".metadata.json") || name.ends_with(".metadata.json.gz")
-}
-
 /// The last name in a path or a URL.
 pub fn name_of(location: &str) -> &str {
     location.rsplit('/').next().unwrap_or_default()
-}
-
-/// The folder of the table that has this `file`, if it lies where that is known.
-pub fn table_of(file: &str) -> Option<&str> {
-    file.rsplit_once('/')?.0.strip_suffix("/metadata")
 }
 
 /// Also returns the schemas with their default values. pyiceberg writes those in any format, and the crate allows them only in the third.

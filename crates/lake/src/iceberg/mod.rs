@@ -6,6 +6,7 @@ mod current;
 mod manifest;
 mod metadata;
 mod pointers;
+mod rest;
 mod values;
 
 use std::collections::HashMap;
@@ -19,8 +20,9 @@ use phantom_format::columns::Kind;
 
 pub use self::current::possibly_current;
 use self::manifest::Listed;
-pub use self::metadata::{is_metadata, table_of};
+pub use self::rest::find_in_catalogue;
 use self::values::{bounds_of, bytes_of, promoted, text_of, type_of};
+use crate::names::{iceberg_table_of, is_metadata};
 use crate::positions::{MOST_PAIRS, SharedPositions};
 use crate::storage::path_of;
 use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, range_at};
@@ -39,7 +41,8 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
     // Metadata that is kept apart does not show where its table is.
     let usual_folder = format!("{}/metadata", metadata.location().trim_end_matches('/'));
     let is_usual = |folder: &String| folder.trim_end_matches('/') == usual_folder;
-    let root = table_of(&current).filter(|_| metadata.properties().get(METADATA_FOLDER).is_none_or(is_usual));
+    let root = iceberg_table_of(&current)
+        .filter(|_| metadata.properties().get(METADATA_FOLDER).is_none_or(is_usual));
     let snapshot = match version {
         Some(id) => {
             Some(metadata.snapshot_by_id(id).ok_or_else(|| format!("it has no snapshot with the id {id}"))?)

@@ -9,7 +9,8 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags};
 use url::Url;
 
-use super::metadata::{is_metadata, name_of};
+use super::metadata::name_of;
+use crate::names::is_metadata;
 use crate::storage::path_of;
 use crate::{Reason, Storage};
 

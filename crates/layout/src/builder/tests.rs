@@ -104,7 +104,7 @@ fn a_dense_graph_keeps_every_edge() {
     }
 }
 
-/// Uneven shards, with hubs and some mutual edges. The first shard's block with itself has several segments.
+/// Uneven shards, with hubs and some mutual edges. The first shard's block with itself has several strips.
 pub(crate) fn skewed_graph() -> (Vec<Vec<i64>>, Vec<(i64, i64)>) {
     const SIZES: [i64; 7] = [3000, 700, 0, 1, 1500, 64, 2100];
     let key = |shard: usize, index: i64| shard as i64 * 10_000 + index;

@@ -275,6 +275,12 @@ impl Frames {
     pub fn prefetch(&self, index: usize) {
         prefetch(&self.bytes, self.headers[index / FRAME].locate(index).0);
     }
+
+    /// Starts loading what [`prefetch`](Self::prefetch) reads.
+    #[inline(always)]
+    pub fn prefetch_header(&self, index: usize) {
+        prefetch(&self.headers, index / FRAME);
+    }
 }
 
 #[cfg(test)]

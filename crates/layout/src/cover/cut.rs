@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use parking_lot::Mutex;
-use phantom_format::graph::{Segment, ShardId, Topology};
+use phantom_format::graph::{ShardId, Strip, Topology};
 use phantom_runtime::{Pages, Workers};
 
 use crate::entry::Entry;
@@ -79,7 +79,7 @@ impl Counters {
 pub(crate) struct MemberLinks {
     /// A row is a master's index, and a column is a [mirror index](super::Mirrors). The way says only whether the edge
     /// is mutual.
-    pub segment: Segment,
+    pub strip: Strip,
     pub peer_shard: ShardId,
     pub side: usize,
 }
@@ -108,7 +108,7 @@ impl Phantom {
 /// One shard at either end of a cut, and what the sweeps have found out about it.
 pub struct ShardEnd<'a> {
     pub id: ShardId,
-    interleaving: Interleaving,
+    interleaving: &'a Interleaving,
     local_shard: u32,
     /// By index.
     pub counters: &'a mut [Counter],
@@ -164,7 +164,7 @@ pub fn for_each_cut<R: Send>(
 
 impl<'a> Cut<'a> {
     pub fn new(
-        numbering: &Numbering,
+        numbering: &'a Numbering,
         topologies: &'a [Topology],
         peer: usize,
         counters: &'a mut Counters,
@@ -190,11 +190,11 @@ impl<'a> Cut<'a> {
         Self { topologies, ends, workers }
     }
 
-    /// Calls `visit` with every segment of the cut, and with the shards at its two ends.
+    /// Calls `visit` with every strip of the cut, and with the shards at its two ends.
     ///
     /// A thread takes one local shard, and locks each of the peer's shards in turn. It puts off those that another
     /// thread has.
-    pub fn sweep(&mut self, visit: impl Fn([&mut ShardEnd<'a>; 2], &Segment) + Sync) {
+    pub fn sweep(&mut self, visit: impl Fn([&mut ShardEnd<'a>; 2], &Strip) + Sync) {
         let [ours, theirs] = &mut self.ends;
         let theirs = Vec::from_iter(theirs.iter_mut().map(Mutex::new));
         self.workers.map(ours.iter_mut().zip(self.topologies), |(here, topology)| {
@@ -209,8 +209,8 @@ impl<'a> Cut<'a> {
                     continue;
                 };
                 put_off = 0;
-                for segment in topology.segments(there.id) {
-                    visit([here, &mut there], segment);
+                for strip in topology.strips(there.id) {
+                    visit([here, &mut there], strip);
                 }
             }
         });
@@ -228,9 +228,9 @@ impl<'a> Cut<'a> {
             self.workers.map(self.ends.iter_mut().flatten(), |end| end.counters.fill(Counter::default()));
             return;
         }
-        self.sweep(|ends, segment| {
+        self.sweep(|ends, strip| {
             let [here, there] = ends;
-            segment.visit(|links| {
+            strip.visit(|links| {
                 for (row, column, _) in links.iter() {
                     here.counters[row as usize] = Counter::default();
                     there.counters[column as usize] = Counter::default();

@@ -78,7 +78,7 @@ fn cover_cut(mut cut: Cut, rule: Rule) -> PeerCover {
     let ends = slots::slot_ends(&mut cut);
 
     let mut members = Vec::from_iter(cut.ends[HERE].drain(..).map(|end| end.members));
-    // A sweep takes the peer's shards in any order, and each one's segments in order.
+    // A sweep takes the peer's shards in any order, and each one's strips in order.
     members.iter_mut().for_each(|members| members.sort_by_key(|links| links.peer_shard));
     PeerCover { ends, mirrors, members }
 }

@@ -4,7 +4,7 @@
 //! no branch: some that only read or write counters, in which the processor overlaps the cache misses, and some that
 //! only decide, in vector instructions. That is why truth values are the numbers 0 and 1 here.
 
-use phantom_format::graph::{Link, LinkBatch, Segment, Way};
+use phantom_format::graph::{Link, LinkBatch, Strip, Way};
 use phantom_format::groups::{self, GROUP};
 
 use super::cut::{ARRIVING, Counter, Cut, HERE, LEAVING, MemberLinks, Phantom, ShardEnd, THERE};
@@ -29,8 +29,8 @@ pub(super) fn elect(cut: &mut Cut, rule: Rule) -> u32 {
 }
 
 fn count_edges(cut: &mut Cut) {
-    cut.sweep(|mut ends, segment| {
-        segment.visit(|links| {
+    cut.sweep(|mut ends, strip| {
+        strip.visit(|links| {
             let edges = by_link(links, |_, way| Counter::of(SIDES.map(|side| is_on(way, side)), [0, 0]));
             for (end, indices) in ends.iter_mut().zip([links.rows, links.columns]) {
                 for (&index, &edges) in indices.iter().zip(&edges) {
@@ -43,8 +43,8 @@ fn count_edges(cut: &mut Cut) {
 
 /// Counts the votes, and notes each vertex that gets a mirror when it reaches the threshold.
 fn vote(cut: &mut Cut, threshold: u32) {
-    cut.sweep(|mut ends, segment| {
-        segment.visit(|links| {
+    cut.sweep(|mut ends, strip| {
+        strip.visit(|links| {
             let [here, there] = read_counters(&ends, links);
             for (end, indices) in [(HERE, links.rows), (THERE, links.columns)] {
                 let votes = by_link(links, |i, way| {
@@ -73,11 +73,11 @@ fn vote(cut: &mut Cut, threshold: u32) {
 /// Notes the edges that are members of a mirror here, and those that are phantoms. The rest belong to a mirror on the
 /// peer, and are not listed here.
 pub(super) fn assign(cut: &mut Cut, threshold: u32) {
-    cut.sweep(|mut ends, segment| {
+    cut.sweep(|mut ends, strip| {
         // Members keep the order of their block, whose rows are in the shard with the smaller number.
         let is_transposed = ends[THERE].id < ends[HERE].id;
-        let mut members = SIDES.map(|_| Vec::with_capacity(segment.links()));
-        segment.visit(|links| {
+        let mut members = SIDES.map(|_| Vec::with_capacity(strip.links()));
+        strip.visit(|links| {
             let [here, there] = read_counters(&ends, links);
             let is_mutual = |i: usize| links.ways[i] == Way::Both as u32;
             for side in SIDES {
@@ -107,9 +107,8 @@ pub(super) fn assign(cut: &mut Cut, threshold: u32) {
         });
         let peer_shard = ends[THERE].id;
         for (side, links) in members.iter().enumerate().filter(|(_, links)| !links.is_empty()) {
-            let segment =
-                if is_transposed { Segment::pack(links).transposed() } else { Segment::pack(links) };
-            ends[HERE].members.push(MemberLinks { segment, peer_shard, side });
+            let strip = if is_transposed { Strip::pack(links).transposed() } else { Strip::pack(links) };
+            ends[HERE].members.push(MemberLinks { strip, peer_shard, side });
         }
     });
 }

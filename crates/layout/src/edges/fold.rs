@@ -3,18 +3,20 @@
 use std::ops::Range;
 
 use phantom_format::columns::Bitmap;
+use phantom_format::columns::bits::BitPacker;
 use phantom_format::jobs::Wanted;
 
 use super::exact_sum::ExactSum;
 
 /// The values of some consecutive edges, in the form in which they are sent and kept. The first and the last of those edges may
 /// have further rows elsewhere.
-#[derive(Default)]
 pub struct Folded {
-    /// For [presence](Wanted::Presence), a bit for each edge. Otherwise a word for each, which is 0 if no row passes, and else the
-    /// complement of a weight's bits, or a [`TimesWord`].
+    /// A bit for each edge, which is set if a row of it passes.
+    pub present: Bitmap,
+    /// Unless only [presence](Wanted::Presence) is wanted, a word for each of those, which is never 0. It is the complement of a weight's
+    /// bits, or a [`TimesWord`].
     pub words: Vec<u64>,
-    /// The times that the words point at, or the [`ExactSum`] of the first edge and of the last.
+    /// The times that the words point at, or the [`ExactSum`] of the first word and of the last.
     pub rest: Vec<u64>,
 }
 
@@ -71,68 +73,95 @@ impl Folded {
         passing: &Bitmap,
         values: &[u64],
     ) -> Self {
-        let [starts, passing] = [starts, passing].map(|bits| bits.as_arrow().slice(rows.start, rows.len()));
+        let [starts, passing] = [starts, passing].map(|bits| bits.slice(rows.start, rows.len()));
+        let mut folded =
+            Self { present: any_by_edge(&starts, &passing), words: Vec::new(), rest: Vec::new() };
         if *wanted == Wanted::Presence {
-            let ends = Bitmap::from(starts.slice(1, rows.len() - 1));
-            return Self { words: any_by_edge(ends.words(), &passing.into()), rest: Vec::new() };
+            return folded;
         }
+        let (firsts, later) = part_rows(&starts, &passing, &values[rows], folded.present.count());
+        let (Some(&first), Some(&last)) = (firsts.first(), firsts.last()) else { return folded };
 
-        // Where edges end and which rows pass is too random for a branch.
-        let [starts, passing] = [starts, passing].map(Bitmap::from);
-        let mut kept = vec![0; rows.len()];
-        let mut ends = vec![0u32; starts.count() + 1];
-        let mut count = 0;
-        let mut edge = 0;
-        for ((values, starts), passing) in values[rows].chunks(64).zip(starts.words()).zip(passing.words()) {
-            for (bit, &value) in values.iter().enumerate() {
-                kept[count] = value;
-                count += (passing >> bit & 1) as usize;
-                edge += (starts >> bit & 1) as usize;
-                ends[edge] = count as u32;
+        // Most edges have one passing row, so each is first taken for such a one.
+        folded.words = match wanted {
+            Wanted::Times(_) => {
+                firsts.iter().map(|&time| TimesWord::holding(time as i64).map_or(0, |it| it.0)).collect()
             }
-        }
-
-        // Most edges have one row, so each is first taken for such a one.
-        let is_time = matches!(wanted, Wanted::Times(_));
-        let mut several = vec![0u32; ends.len()];
-        let mut count = 0;
-        let of_one_row = |(ends, edge): (&[u32], u32)| {
-            let value = kept[ends[0] as usize];
-            let word = match is_time {
-                true => TimesWord::holding(value as i64).map_or(0, |word| word.0),
-                false => weight_word(f64::from_bits(value)),
-            };
-            several[count] = edge;
-            count += usize::from(ends[1] - ends[0] > u32::from(word != 0));
-            if ends[0] == ends[1] { 0 } else { word }
+            _ => firsts.iter().map(|&weight| weight_word(f64::from_bits(weight))).collect(),
         };
-        let mut folded = Self { words: ends.windows(2).zip(0..).map(of_one_row).collect(), rest: Vec::new() };
-        let places = |edge: usize| ends[edge] as usize..ends[edge + 1] as usize;
-        for &edge in &several[..count] {
-            let values = &mut kept[places(edge as usize)];
-            folded.words[edge as usize] = match wanted {
-                Wanted::Times(_) => keep_times(values, &mut folded.rest).0,
-                Wanted::Sum(_) => weight_word(exact_sum(values).value()),
-                _ => values.iter().fold(0, |least, &it| least.max(weight_word(f64::from_bits(it)))),
+        let mut outer_sums = [first, last].map(|weight| ExactSum::of(f64::from_bits(weight)));
+        let mut times = Vec::new();
+        for later in later.chunk_by(|a, b| a.0 == b.0) {
+            let place = later[0].0;
+            let values = later.iter().map(|&(_, value)| value).chain([firsts[place]]);
+            folded.words[place] = match wanted {
+                Wanted::Times(_) => {
+                    times.clear();
+                    times.extend(values);
+                    keep_times(&mut times, &mut folded.rest).0
+                }
+                Wanted::Sum(_) => {
+                    let sum = values
+                        .fold(ExactSum::default(), |sum, it| sum.plus(ExactSum::of(f64::from_bits(it))));
+                    let ends = outer_sums.iter_mut().zip([0, firsts.len() - 1]);
+                    ends.filter(|&(_, end)| end == place).for_each(|(outer, _)| *outer = sum);
+                    weight_word(sum.value())
+                }
+                _ => values.fold(0, |least, it| least.max(weight_word(f64::from_bits(it)))),
             };
         }
-        if let Wanted::Sum(_) = wanted {
-            let sums = [0, folded.words.len() - 1].map(|edge| exact_sum(&kept[places(edge)]));
-            folded.rest = bytemuck::cast_slice(&sums).to_vec();
+        match wanted {
+            Wanted::Sum(_) => folded.rest = bytemuck::cast_slice(&outer_sums).to_vec(),
+            Wanted::Times(_) if folded.words.contains(&0) => {
+                for (word, &time) in folded.words.iter_mut().zip(&firsts).filter(|(word, _)| **word == 0) {
+                    *word = keep_times(&mut [time], &mut folded.rest).0;
+                }
+            }
+            _ => {}
         }
         folded.rest.shrink_to_fit();
         folded
     }
 }
 
+/// The value of the first passing row of each of so many `edges`. And that of each later one, with its edge's place among those.
+fn part_rows(
+    starts: &Bitmap,
+    passing: &Bitmap,
+    values: &[u64],
+    edges: usize,
+) -> (Vec<u64>, Vec<(usize, u64)>) {
+    let mut firsts = vec![0; edges];
+    let mut later = Vec::new();
+    let mut count = 0;
+    let mut carry = 0;
+    for ((values, &starts), &passing) in values.chunks(64).zip(starts.words()).zip(passing.words()) {
+        // The row after a passing one starts a carry, which runs up to the end of its edge.
+        let seeds = (passing << 1 | carry) & !starts;
+        let follows = (seeds.wrapping_add(!starts) ^ !starts | seeds) & !starts;
+        carry = (passing | follows) >> 63;
+
+        let are_first = passing & !follows;
+        let mut left = passing & follows;
+        while left != 0 {
+            let before = (are_first & (left - 1) & !left).count_ones() as usize;
+            later.push((count + before - 1, values[left.trailing_zeros() as usize]));
+            left &= left - 1;
+        }
+        let mut left = are_first;
+        for first in &mut firsts[count..count + are_first.count_ones() as usize] {
+            *first = values[left.trailing_zeros() as usize];
+            left &= left - 1;
+        }
+        count += are_first.count_ones() as usize;
+    }
+    (firsts, later)
+}
+
 /// The lighter weight has the greater word, and the complement of 0 is a NaN.
 #[inline]
 pub(super) fn weight_word(weight: f64) -> u64 {
     !weight.abs().to_bits()
-}
-
-fn exact_sum(weights: &[u64]) -> ExactSum {
-    weights.iter().fold(ExactSum::default(), |sum, &it| sum.plus(ExactSum::of(f64::from_bits(it))))
 }
 
 /// Appends the distinct times to an array, in order.
@@ -144,36 +173,18 @@ fn keep_times(times: &mut [u64], array: &mut Vec<u64>) -> TimesWord {
     TimesWord::pointing_at(start..array.len())
 }
 
-/// A bit for each edge, which is set if any of its rows passes. `ends` marks the last row of each edge but the last.
-fn any_by_edge(ends: &[u64], passing: &Bitmap) -> Vec<u64> {
-    let mut words = Vec::new();
+/// A bit for each edge, which is set if any of its rows passes.
+fn any_by_edge(starts: &Bitmap, passing: &Bitmap) -> Bitmap {
+    let mut packer = BitPacker::default();
     let mut carry = false;
-    let mut pending = 0u128;
-    let mut pending_bits = 0;
     let last = passing.len() - 1;
+    let starts = starts.words();
     for (at, &passing) in passing.words().iter().enumerate() {
-        let ends = ends.get(at).unwrap_or(&0) | u64::from(at == last / 64) << (last % 64);
+        let ends = starts[at] >> 1 | starts.get(at + 1).map_or(1 << (last % 64), |next| next << 63);
         // A passing row starts a carry, which runs up to the end of its edge.
         let sum;
         (sum, carry) = (passing & !ends).carrying_add(!ends, carry);
-        pending |= u128::from(extract_bits(sum | passing, ends)) << pending_bits;
-        pending_bits += ends.count_ones();
-        if pending_bits >= 64 {
-            words.push(pending as u64);
-            pending >>= 64;
-            pending_bits -= 64;
-        }
+        packer.push(sum | passing, ends);
     }
-    words.extend((pending_bits > 0).then_some(pending as u64));
-    words
-}
-
-/// Those of a word's bits that a mask picks, moved together.
-#[inline]
-pub fn extract_bits(word: u64, mask: u64) -> u64 {
-    #[cfg(target_feature = "bmi2")]
-    // SAFETY: the build is for processors that have the instruction.
-    return unsafe { std::arch::x86_64::_pext_u64(word, mask) };
-    #[cfg(not(target_feature = "bmi2"))]
-    (0..64).rev().filter(|bit| mask >> bit & 1 == 1).fold(0, |picked, bit| picked << 1 | word >> bit & 1)
+    packer.finish()
 }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_format::columns::Bitmap;
-use phantom_format::graph::{LinkBatch, Segment, ShardId, Topology, Way};
+use phantom_format::graph::{LinkBatch, ShardId, Strip, Topology, Way};
 use phantom_runtime::Workers;
 
 use crate::numbering::{Address, Numbering};
@@ -14,7 +14,7 @@ use crate::numbering::{Address, Numbering};
 pub struct EdgeOrder {
     /// By local shard.
     pub(super) topologies: Vec<Topology>,
-    /// By local shard and then by shard: the number of the first edge of each of the block's segments, and then its end.
+    /// By local shard and then by shard: the number of the first edge of each of the block's strips, and then its end.
     bounds: Vec<Vec<Box<[u32]>>>,
     edges: usize,
 }
@@ -42,7 +42,7 @@ impl EdgeOrder {
         let counts = workers.map(&topologies, |topology| {
             let count = |other| match earlier(topology, other) {
                 Some(local_shard) => Err(local_shard),
-                None => Ok(Vec::from_iter(topology.segments(other).iter().map(count_edges))),
+                None => Ok(Vec::from_iter(topology.strips(other).iter().map(count_edges))),
             };
             Vec::from_iter((0..topology.shards()).map(ShardId).map(count))
         });
@@ -75,7 +75,7 @@ impl EdgeOrder {
 
     /// Its size in bytes.
     pub fn size(&self) -> usize {
-        let block = |bounds: &[u32]| size_of::<Segment>() * bounds.len();
+        let block = |bounds: &[u32]| size_of::<Strip>() * bounds.len();
         let blocks: usize = self.bounds.iter().flatten().map(|bounds| block(bounds)).sum();
         blocks + self.topologies.iter().map(|topology| topology.bytes().len()).sum::<usize>()
     }
@@ -102,12 +102,9 @@ impl EdgeOrder {
                 (Some(far), Some(sets)) => [local_shard, far].map(|shard| Some(sets[shard].words())),
                 _ => [None; 2],
             };
-            let segments = self.topologies[local_shard].segments(other).iter();
+            let strips = self.topologies[local_shard].strips(other).iter();
             let firsts = &self.bounds[local_shard][other.index()];
-            segments
-                .zip(firsts)
-                .map(|(segment, &first)| segment.keeping(kept, first as usize, ends))
-                .collect()
+            strips.zip(firsts).map(|(strip, &first)| strip.keeping(kept, first as usize, ends)).collect()
         };
         let blocks = workers.map(self.topologies.iter().enumerate(), |(local_shard, topology)| {
             Vec::from_iter(others(topology).map(|other| filter(local_shard, other)))
@@ -115,23 +112,51 @@ impl EdgeOrder {
         workers.map(self.topologies.iter().enumerate(), |(local_shard, topology)| {
             topology.with_blocks(others(topology).map(|other| match local(other) {
                 Some(far) if far < local_shard => {
-                    blocks[far][topology.shard().index()].iter().cloned().map(Segment::transposed).collect()
+                    blocks[far][topology.shard().index()].iter().cloned().map(Strip::transposed).collect()
                 }
                 _ => blocks[local_shard][other.index()].clone(),
             }))
         })
     }
 
+    /// Calls `visit(here, there, is_kept)` for the links of a block, but for strips in which none is. A link is kept if the bit of
+    /// either of its edges is set in `kept`, or if there is no such set.
+    #[inline]
+    pub fn for_kept_links(
+        &self,
+        local_shard: usize,
+        other: ShardId,
+        kept: Option<&[u64]>,
+        mut visit: impl FnMut(u32, u32, bool),
+    ) {
+        let bounds = self.bounds[local_shard][other.index()].windows(2);
+        for (strip, bounds) in self.topologies[local_shard].strips(other).iter().zip(bounds) {
+            let mut edge = bounds[0] as usize;
+            let words = edge / 64..(bounds[1] as usize).div_ceil(64);
+            if kept.is_some_and(|kept| kept[words].iter().all(|&word| word == 0)) {
+                continue;
+            }
+            let bit = |edge: usize| kept.is_none_or(|kept| kept[edge / 64] >> (edge % 64) & 1 == 1);
+            strip.visit(|links| {
+                for (here, there, way) in links.iter() {
+                    let last = edge + usize::from(way == Way::Both);
+                    visit(here, there, bit(edge) | bit(last));
+                    edge = last + 1;
+                }
+            });
+        }
+    }
+
     /// A bit for each edge whose twin has the next number.
     pub fn first_twins(&self, workers: &Workers) -> Vec<u64> {
         let words = Vec::from_iter((0..self.edges.div_ceil(64)).map(|_| AtomicU64::new(0)));
         workers.map(self.topologies.iter().zip(&self.bounds), |(topology, bounds)| {
-            let segments =
-                (0..).zip(bounds).flat_map(|(other, it)| topology.segments(ShardId(other)).iter().zip(it));
-            for (segment, &first) in segments {
-                let mut bits = vec![0; segment.links() / 32 + 2];
+            let strips =
+                (0..).zip(bounds).flat_map(|(other, it)| topology.strips(ShardId(other)).iter().zip(it));
+            for (strip, &first) in strips {
+                let mut bits = vec![0; strip.links() / 32 + 2];
                 let mut bit = first as usize % 64;
-                segment.visit(|links| {
+                strip.visit(|links| {
                     for has_twins in links.ways.iter().map(|&way| way == Way::Both as u32) {
                         bits[bit / 64] |= u64::from(has_twins) << (bit % 64);
                         bit += 1 + usize::from(has_twins);
@@ -163,8 +188,8 @@ impl EdgeOrder {
     ) {
         let topology = &self.topologies[local_shard];
         let is_row_here = topology.shard() <= other;
-        for (segment, mut number) in self.segments_with(local_shard, other, &numbers) {
-            segment.visit(|links| {
+        for (strip, mut number) in self.strips_with(local_shard, other, &numbers) {
+            strip.visit(|links| {
                 for (here, there, way) in links.iter() {
                     // Of two twins, the edge that leaves the link's row comes first.
                     let mut leaves_here = if way == Way::Both { is_row_here } else { way.has_out() };
@@ -194,9 +219,9 @@ impl EdgeOrder {
         let mut indices = [(); 2].map(|()| Vec::with_capacity(numbers.len()));
         let mut sides = Vec::with_capacity(numbers.len());
         let mut batch = ([[0; ROOM]; 2], [0; ROOM]);
-        for (segment, first) in self.segments_with(local_shard, other, &numbers) {
+        for (strip, first) in self.strips_with(local_shard, other, &numbers) {
             let mut first = first as usize;
-            segment.visit(|links| {
+            strip.visit(|links| {
                 // Each link is written as two edges, and the next one overwrites the second unless that is real.
                 let mut len = 0;
                 for ((&here, &there), &way) in links.rows.iter().zip(links.columns).zip(links.ways) {
@@ -220,18 +245,18 @@ impl EdgeOrder {
         (indices, sides)
     }
 
-    /// The segments of a block that have any of some numbers, each with the number of its first edge.
-    fn segments_with(
+    /// The strips of a block that have any of some numbers, each with the number of its first edge.
+    fn strips_with(
         &self,
         local_shard: usize,
         other: ShardId,
         numbers: &Range<usize>,
-    ) -> impl Iterator<Item = (&Segment, u32)> {
+    ) -> impl Iterator<Item = (&Strip, u32)> {
         let bounds = self.bounds[local_shard][other.index()].windows(2);
-        let segments = self.topologies[local_shard].segments(other).iter().zip(bounds);
-        segments
+        let strips = self.topologies[local_shard].strips(other).iter().zip(bounds);
+        strips
             .filter(|(_, bounds)| numbers.start < bounds[1] as usize && (bounds[0] as usize) < numbers.end)
-            .map(|(segment, bounds)| (segment, bounds[0]))
+            .map(|(strip, bounds)| (strip, bounds[0]))
     }
 
     /// Calls `visit(index, side, far end, edge)` for each end of an edge at the vertices of a local shard.
@@ -285,8 +310,8 @@ impl EdgeOrder {
     }
 }
 
-fn count_edges(segment: &Segment) -> u32 {
+fn count_edges(strip: &Strip) -> u32 {
     let mut twins = 0;
-    segment.visit(|links| twins += links.ways.iter().filter(|&&way| way == Way::Both as u32).count());
-    (segment.links() + twins) as u32
+    strip.visit(|links| twins += links.ways.iter().filter(|&&way| way == Way::Both as u32).count());
+    (strip.links() + twins) as u32
 }

@@ -104,6 +104,24 @@ fn an_edges_value_does_not_depend_on_where_chunks_cut_its_rows() {
                 filling.add(edge_of[first], Folded::of(&wanted, rows, &starts, &passing, &bits));
             }
             filling.finish(&workers);
+            let piece = |first: usize| {
+                (
+                    edge_of[first],
+                    Folded::of(&wanted, first..rows.end.min(first + span), &starts, &passing, &bits),
+                )
+            };
+            let pieces = Vec::from_iter(rows.clone().step_by(span).map(piece));
+            let kept = KeptEdges::of([&pieces[..]].into_iter(), 400, &workers);
+            let thinned = EdgeValues::among(&kept, wanted.clone(), Kind::Int, pieces, &workers);
+            assert!(kept.bits().iter().eq((0..400).filter(|&edge| values.has(edge as u32))));
+            for (edge, number) in kept.bits().iter().map(|edge| edge as u32).zip(0..) {
+                assert!(match wanted {
+                    Wanted::Presence => thinned.has(number),
+                    Wanted::Times(_) =>
+                        thinned.with_times(number, |own| values.with_times(edge, |all| own == all)),
+                    _ => thinned.weight(number) == values.weight(edge),
+                });
+            }
             for edge in 0..400 {
                 let own = || rows.clone().filter(|&row| edge_of[row] == edge as usize && passes(row));
                 assert_eq!(values.has(edge), own().count() > 0, "{wanted:?}, {span}, {edge}");
@@ -120,6 +138,41 @@ fn an_edges_value_does_not_depend_on_where_chunks_cut_its_rows() {
                     }
                 }
             }
+        }
+    }
+}
+
+#[test]
+fn jobs_that_mostly_agree_on_their_weights_hold_little_and_each_reads_its_own() {
+    const EDGES: usize = 150_001;
+    let workers = Workers::new(3);
+    let wanted = Wanted::Sum(String::new());
+    // Each job has a window of the edges, which the first lacks in part. Some weigh 0, and a few weigh differently in each.
+    let weight = |job: usize, edge: usize| {
+        let own = if edge % 17 == 3 { job / 2 } else { 0 };
+        ((edge / 5 + job) % 7 < 4).then_some((edge % 1000 + own) as f64)
+    };
+    let mut common = CommonWeights::new(EDGES, &workers);
+    for job in 0..6 {
+        let bits = Vec::from_iter((0..EDGES).map(|edge| weight(job, edge).unwrap_or(1.0).to_bits()));
+        let passing = (0..EDGES).map(|edge| weight(job, edge).is_some()).collect();
+        let mut values = EdgeValues::new(wanted.clone(), Kind::Float, EDGES, &workers);
+        let filling = values.filling();
+        filling.add(0, Folded::of(&wanted, 0..EDGES, &Bitmap::ones(EDGES), &passing, &bits));
+        filling.finish(&workers);
+        common.add(values, &workers);
+    }
+    for (job, values) in common.finish().enumerate() {
+        assert!(values.size() < EDGES, "job {job} holds {} bytes", values.size());
+        assert_eq!(values.range_of_weights().map(|[least, _]| least), Some(1.0));
+        let mut read = vec![0.0; EDGES - 64];
+        values.read_weights(64, &mut read);
+        for edge in 0..EDGES {
+            let expected = weight(job, edge);
+            assert_eq!(values.has(edge as u32), expected.is_some(), "{job}, {edge}");
+            let found =
+                [values.weight(edge as u32)].into_iter().chain(edge.checked_sub(64).map(|at| read[at]));
+            found.for_each(|it| assert_eq!((!it.is_nan()).then_some(it), expected, "{job}, {edge}"));
         }
     }
 }

@@ -119,8 +119,11 @@ impl Lists {
         let mut positions = [(0, 0); ROWS_AHEAD];
         let mut found = [[self.cursor(0, 0..0); ROWS_AHEAD]; 2];
         let mut waiting = 0..0;
+        let rows_of = |turn: usize| items.iter().skip(turn * ROWS_AHEAD).take(ROWS_AHEAD).map(&row);
         // The last, empty batch is there to visit the one before it.
         for (turn, batch) in items.chunks(ROWS_AHEAD).chain([&[][..]]).enumerate() {
+            rows_of(turn + 1).for_each(|row| self.offsets.prefetch(row));
+            rows_of(turn + 2).for_each(|row| self.offsets.prefetch_header(row));
             for (item, positions) in batch.iter().zip(&mut positions) {
                 let Range { start, end } = self.positions(row(item));
                 self.deltas.prefetch_header(start);
@@ -163,6 +166,9 @@ impl Lists {
             }
             if let Some(row) = row(i) {
                 self.offsets.prefetch(row);
+            }
+            if let Some(row) = row(i + step) {
+                self.offsets.prefetch_header(row);
             }
             slot = if slot + 1 == step { 0 } else { slot + 1 };
         }

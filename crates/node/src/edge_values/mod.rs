@@ -2,35 +2,53 @@
 //!
 //! A block's rows are stored once, with its holder. The members of the pass go through their own chunks in *waves*. A chunk
 //! is decoded once for all jobs, and each job's rows are folded to one value an edge there. The values of a block whose other
-//! shard is on a peer go to that peer too. So they cross the network once, before the first superstep.
+//! shard is on a peer go to that peer too. So they cross the network once, before the first superstep, unless it has `copies` of the rows.
 //!
-//! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, `wave` folds and sends, and
-//! `failures` says why a job has no values.
+//! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, `wave` folds and sends, `scan` takes all the
+//! waves, and `failures` says why a job has no values. If few edges pass, `thinning` has the others left out.
+//!
+//! Several jobs' weights would take a word each for every edge. So they have a scan each, and keep only what they do not have in common.
 
 pub mod chunks;
+mod copies;
 mod ends;
 mod failures;
+mod scan;
+mod thinning;
 mod wave;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use futures::future::try_join_all;
+use parking_lot::Mutex;
+use phantom_algorithms::Thinning;
 use phantom_bsp::{Greatest, Rounds};
 use phantom_filter::RowQuery;
 use phantom_format::graph::{Piece, Topology};
-use phantom_layout::{Beside, EdgeOrder, EdgeValues};
+use phantom_format::jobs::Wanted;
+use phantom_layout::{Beside, CommonWeights, EdgeOrder, EdgeValues, KeptEdges};
 use phantom_protocol::Fault;
 
-use self::ends::Ends;
+use self::copies::Copies;
+use self::scan::Scan;
 pub use self::wave::EdgeRequest;
-use self::wave::{Asked, Waves};
+use self::wave::Sink;
 use crate::cache::Key;
 use crate::row_reader::RowReader;
 use crate::shuffle::fault_of;
 
 /// The fewest chunks that a node reads between two barriers.
 const CHUNKS_A_WAVE: usize = 16;
+
+/// What some requests are given.
+#[derive(Default)]
+pub struct Valued {
+    /// For each, its values or the reason why its job fails, which is the same on every node.
+    pub outcomes: Vec<Result<Arc<EdgeValues>, String>>,
+    /// If the members have chosen thinning, the only edges that the values are numbered by.
+    pub kept: Option<KeptEdges>,
+}
 
 impl RowReader<'_> {
     pub fn chunks_a_wave(&self) -> usize {
@@ -79,51 +97,69 @@ impl RowReader<'_> {
         Arc::new(move || Arc::clone(&numbers))
     }
 
-    /// Gives each request its values, or the reason why its job fails, which is the same on every node. Equal queries share their
-    /// values. Every member must call it, from a driver.
+    /// Gives each request its values, which equal queries share. Every member must call it, from a driver.
     pub async fn edge_values(
         &self,
         rounds: &mut Rounds<()>,
         order: &EdgeOrder,
         requests: &[EdgeRequest],
-    ) -> Result<Vec<Result<Arc<EdgeValues>, String>>, Fault> {
+        thinning: Thinning,
+    ) -> Result<Valued, Fault> {
+        if requests.is_empty() {
+            return Ok(Valued::default());
+        }
         let workers = &self.node.workers;
         let fields = self.graph.snapshot.row_fields();
-        let mut distinct = BTreeMap::new();
+        let mut bound = BTreeMap::new();
         for EdgeRequest { query, .. } in requests {
-            distinct.entry(query).or_insert_with(|| {
-                let bound = RowQuery::bind(query, &fields)?;
-                let values = EdgeValues::new(query.wanted.clone(), bound.kind(), order.edges(), workers);
-                Ok::<_, String>((bound, values))
-            });
+            bound.entry(query).or_insert_with(|| RowQuery::bind(query, &fields));
         }
-        let asked = distinct.iter_mut().filter_map(|(&query, bound)| {
-            let (bound, values) = bound.as_mut().ok()?;
-            Some(Asked { query, bound, filling: values.filling() })
-        });
-        let waves = Waves::new(self, order, requests, asked.collect());
+        let queries =
+            Vec::from_iter(bound.iter().filter_map(|(&query, bound)| Some((query, bound.as_ref().ok()?))));
         let chunks = chunks::list(self, order).await?;
-        let ends = Ends::if_named(self, order, &waves.columns()).await?;
-        let at_once = self.chunks_a_wave();
-        let own_waves = Greatest(chunks.len().div_ceil(at_once) as u64);
-        for wave in 0..rounds.reduce(own_waves).await.map_err(fault_of)?.0 {
-            let chunks = Vec::from_iter(chunks.chunks(at_once).nth(wave as usize).unwrap_or_default());
-            let mut stored = chunks::read(self, &chunks, &waves.columns()).await?;
-            if let Some(ends) = &ends {
-                ends.add_to(rounds, &mut stored).await?;
-            }
-            waves.run(rounds, &stored).await?;
-        }
+        let thins = thinning::agree(self, rounds, thinning, &queries, &chunks).await?;
+        let has_words = requests.iter().any(|request| request.query.wanted != Wanted::Presence);
+        let may_copy = self.sharing && has_words && self.graph.peers.members.len() > 1;
+        let wide_queries = if thins { 0 } else { queries.len() };
+        let copies =
+            if may_copy { Copies::agree(self, rounds, wide_queries).await? } else { Copies::default() };
+        let own_waves = Greatest(chunks.len().div_ceil(self.chunks_a_wave()) as u64);
+        let Greatest(waves) = rounds.reduce(own_waves).await.map_err(fault_of)?;
+        let mut scan =
+            Scan { reader: self, order, requests, chunks, copies, waves, failures: BTreeMap::new() };
 
-        let reasons = failures::agree(self, rounds, waves.finish()).await?;
-        let shared =
-            distinct.into_iter().map(|(query, made)| (query, made.map(|(_, values)| Arc::new(values))));
-        let shared = BTreeMap::from_iter(shared);
-        let outcome = |(number, request): (usize, &EdgeRequest)| match reasons.get(&number) {
+        let mut kept = None;
+        let mut values = Vec::new();
+        if thins {
+            let pieces = Vec::from_iter(queries.iter().map(|_| Mutex::default()));
+            scan.run(rounds, &queries, pieces.iter().map(Sink::Pieces).collect()).await?;
+            let pieces = Vec::from_iter(pieces.into_iter().map(Mutex::into_inner));
+            let kept = kept.insert(KeptEdges::of(pieces.iter().map(Vec::as_slice), order.edges(), workers));
+            for (&(query, bound), pieces) in queries.iter().zip(pieces) {
+                values.push(EdgeValues::among(kept, query.wanted.clone(), bound.kind(), pieces, workers));
+            }
+        } else if queries.len() > 1 && queries.iter().all(|(query, _)| matches!(query.wanted, Wanted::Sum(_)))
+        {
+            let mut common = CommonWeights::new(order.edges(), workers);
+            for query in queries.chunks(1) {
+                scan.fill(rounds, query).await?.into_iter().for_each(|values| common.add(values, workers));
+            }
+            values.extend(common.finish());
+        } else {
+            values = scan.fill(rounds, &queries).await?;
+        }
+        let reasons = failures::agree(self, rounds, scan.failures).await?;
+        let shared = BTreeMap::from_iter(
+            queries.iter().map(|&(query, _)| query).zip(values.into_iter().map(Arc::new)),
+        );
+        let outcome = |(number, EdgeRequest { query, .. }): (usize, &EdgeRequest)| match reasons
+            .get(&number)
+            .or(bound[query].as_ref().err())
+        {
             Some(reason) => Err(reason.clone()),
-            None => shared[&request.query].clone(),
+            None => Ok(shared[query].clone()),
         };
-        Ok(requests.iter().enumerate().map(outcome).collect())
+        Ok(Valued { outcomes: requests.iter().enumerate().map(outcome).collect(), kept })
     }
 
     /// Tells this layout from any other of its snapshot.

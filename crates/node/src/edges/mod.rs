@@ -1,11 +1,19 @@
 //! Picks the rows at or among some vertices, a page at a time.
 //!
 //! One node gathers a page in three rounds. The holders of all shards say where the vertices are. Those of the vertices'
-//! shards then [`scan`] their blocks to count the rows, and those whose rows fall on the page scan again to send them.
+//! shards then [`scan`] their blocks to count the rows, and those whose rows fall on the page scan again to send them. If only
+//! the [`latest`] rows are wanted, a scan for their [`cutoffs`] comes before those two.
+//!
+//! The first such question has the holders build their timelines meanwhile. Later ones read those instead, if their rows are [`few`].
 
+mod cutoffs;
+mod few;
+mod latest;
+mod order;
 mod scan;
+mod wanted;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -13,17 +21,21 @@ use bytes::Bytes;
 use phantom_api::MAX_ROWS_BYTES;
 use phantom_format::columns::Column;
 use phantom_format::jobs::Id;
-use phantom_protocol::{EdgeQuery, Fault, PickEdges, Route, Snapshot};
+use phantom_protocol::{Directory, EdgeQuery, EdgesFound, Fault, PickEdges, Route, Snapshot};
 use phantom_runtime::memory::Precedence;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
-use self::scan::{Page, Places, Scan};
+use self::cutoffs::{Cutoffs, Recency};
+use self::order::in_order;
+use self::scan::{Page, Scan};
+use self::wanted::Places;
 use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::holders::{self, HEAD_START, ask_holders};
 use crate::rows::locate;
+use crate::timelines::Shards;
 
 /// A page has as many rows as fit if a value takes this much. It has fewer if they take more.
 const BYTES_A_VALUE: usize = 16;
@@ -36,12 +48,30 @@ const MOST_SHARES: u64 = 4;
 struct LocateIds {
     snapshot: Arc<Snapshot>,
     ids: Vec<Id>,
-    routes: Vec<Route>,
+    shards: Vec<u32>,
+    /// For every shard, in order.
+    directory: Directory,
+    wants_timelines: bool,
 }
 
 impl Request for LocateIds {
     const NAME: &str = "node.locate_ids";
-    type Response = Result<Vec<(u32, Vec<u32>)>, Fault>;
+    type Response = Result<Vec<Located>, Fault>;
+}
+
+/// A vertex's shard, its index there, and its position among the ids that were sought.
+type Located = (u32, u32, usize);
+
+/// Asks for the cutoffs of the vertices in some shards.
+#[derive(Serialize, Deserialize)]
+struct FindCutoffs {
+    query: EdgeQuery,
+    places: Places,
+}
+
+impl Request for FindCutoffs {
+    const NAME: &str = "node.find_cutoffs";
+    type Response = Result<Vec<((u32, u32), Recency)>, Fault>;
 }
 
 /// Asks how many rows each of some shards answers for. With a page, it asks for those of its rows instead, and the bulk has
@@ -50,6 +80,7 @@ impl Request for LocateIds {
 struct ScanEdges {
     query: EdgeQuery,
     places: Places,
+    cutoffs: Vec<((u32, u32), Recency)>,
     shards: Vec<(u32, Option<Page>)>,
 }
 
@@ -60,37 +91,54 @@ impl Request for ScanEdges {
 
 /// Adds the handlers through which a coordinator asks this node, and other nodes do.
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    let server = holders::serve(node, server, Precedence::ForClient, locate_here);
+    let server = holders::serve(node, few::serve(node, server), Precedence::ForClient, locate_here);
     let server = holders::serve(node, server, Precedence::ForClient, scan_here);
+    let server = holders::serve(node, server, Precedence::ForClient, find_cutoffs_here);
     holders::serve(node, server, Precedence::ForClient, gather)
 }
 
 async fn locate_here(
     node: Arc<Context>,
-    LocateIds { snapshot, ids, routes }: LocateIds,
+    LocateIds { snapshot, ids, shards, directory, wants_timelines }: LocateIds,
     _: Vec<Bytes>,
-) -> Result<(Vec<(u32, Vec<u32>)>, Vec<Bytes>), Fault> {
+) -> Result<(Vec<Located>, Vec<Bytes>), Fault> {
     let mut places = Vec::new();
-    for route in &routes {
-        let shard = ShardColumns { node: &node, snapshot: &snapshot, route, sharing: false };
-        let indices = Vec::from_iter(locate(&shard, &ids).await?.into_iter().map(|(_, index)| index));
-        if !indices.is_empty() {
-            places.push((route.shard, indices));
-        }
+    for route in shards.iter().map(|&shard| &directory[shard as usize]) {
+        let shard = ShardColumns { node: &node, snapshot: &snapshot, route, sharing: true };
+        places.extend(
+            locate(&shard, &ids).await?.into_iter().map(|(sought, index)| (route.shard, index, sought)),
+        );
+    }
+    let shards = Shards { node, snapshot, numbers: shards, fetched: Arc::default() };
+    if wants_timelines && shards.are_due() {
+        shards.start_building(directory);
     }
     Ok((places, Vec::new()))
 }
 
+async fn find_cutoffs_here(
+    node: Arc<Context>,
+    FindCutoffs { query, places }: FindCutoffs,
+    _: Vec<Bytes>,
+) -> Result<(Vec<((u32, u32), Recency)>, Vec<Bytes>), Fault> {
+    let mut cutoffs = Vec::new();
+    for &shard in places.keys() {
+        cutoffs.extend(Scan::new(&node, &query, &places, shard)?.cutoffs().await?);
+    }
+    Ok((cutoffs, Vec::new()))
+}
+
 async fn scan_here(
     node: Arc<Context>,
-    ScanEdges { query, places, shards }: ScanEdges,
+    ScanEdges { query, places, cutoffs, shards }: ScanEdges,
     _: Vec<Bytes>,
 ) -> Result<(Vec<u64>, Vec<Bytes>), Fault> {
+    let cutoffs = Cutoffs::from_iter(cutoffs);
     let mut counts = Vec::new();
     let mut bulk = Vec::new();
     for (shard, page) in shards {
         let is_count = page.is_none();
-        let (count, columns) = Scan::new(&node, &query, &places, shard, page)?.run().await?;
+        let (count, columns) = Scan::new(&node, &query, &places, shard)?.run(&cutoffs, page).await?;
         counts.push(count);
         if !is_count {
             bulk.extend(columns.iter().map(|column| Bytes::from(column.encode())));
@@ -99,27 +147,70 @@ async fn scan_here(
     Ok((counts, bulk))
 }
 
-async fn gather(node: Arc<Context>, request: PickEdges, _: Vec<Bytes>) -> Result<(u64, Vec<Bytes>), Fault> {
-    let PickEdges { query, ids, limit, skip } = &request;
-    let node = &*node;
-    let locate = |holder, routes| async move {
-        let request = LocateIds { snapshot: query.snapshot.clone(), ids: ids.clone(), routes };
+/// Asks the holders of all shards where some vertices are. If the asker `wants_timelines`, they start to build any that they lack.
+pub async fn find(
+    node: &Context,
+    snapshot: &Arc<Snapshot>,
+    ids: &[Id],
+    directory: &Directory,
+    wants_timelines: bool,
+) -> Result<Vec<Located>, Fault> {
+    let locate = |holder, routes: Vec<Route>| async move {
+        let request = LocateIds {
+            snapshot: snapshot.clone(),
+            ids: ids.to_vec(),
+            shards: routes.iter().map(|route| route.shard).collect(),
+            directory: directory.clone(),
+            wants_timelines,
+        };
         Ok(holders::call(&node.client, &holder, &request, &[]).await?.0)
     };
-    let places = Places::from_iter(ask_holders(query.routes.clone(), Some(HEAD_START), locate).await?);
-    let counts = scan(node, query, &places, places.keys().map(|&shard| (shard, None)).collect()).await?;
+    ask_holders(directory.to_vec(), Some(HEAD_START), locate).await
+}
+
+async fn gather(
+    node: Arc<Context>,
+    request: PickEdges,
+    _: Vec<Bytes>,
+) -> Result<(EdgesFound, Vec<Bytes>), Fault> {
+    let PickEdges { query, ids, .. } = &request;
+    let mut places = Places::new();
+    let mut unknown = BTreeSet::from_iter(0..ids.len());
+    for (shard, index, sought) in find(&node, &query.snapshot, ids, &query.routes[..].into(), true).await? {
+        unknown.remove(&sought);
+        places.entry(shard).or_default().push(index);
+    }
+    if query.latest.is_some_and(|latest| latest.count == 0) {
+        places.clear();
+    }
+    let (rows, page) = read_page(&node, &request, &places).await?;
+    Ok((EdgesFound { rows, unknown: unknown.into_iter().collect() }, page))
+}
+
+/// How many rows all pages have, and the encoded columns of the one that is asked for.
+async fn read_page(node: &Context, request: &PickEdges, places: &Places) -> Result<(u64, Vec<Bytes>), Fault> {
+    let PickEdges { query, limit, skip, .. } = request;
+    let page_rows = (MAX_ROWS_BYTES / BYTES_A_VALUE / query.columns.len()).max(1) as u64;
+    if *skip == 0
+        && let Some(columns) = few::pick(node, query, places, page_rows as usize).await?
+    {
+        let rows = columns[0].len() as u64;
+        return Ok((rows, if rows > *limit { Vec::new() } else { encode(&in_order(query, &columns)) }));
+    }
+    let cutoffs = find_cutoffs(node, query, places).await?;
+    let counts =
+        scan(node, query, places, &cutoffs, places.keys().map(|&shard| (shard, None)).collect()).await?;
     let rows = counts.values().map(|&(count, _)| count).sum();
     if rows > *limit {
         return Ok((rows, Vec::new()));
     }
 
-    let page_rows = (MAX_ROWS_BYTES / BYTES_A_VALUE / query.columns.len()).max(1) as u64;
     let wanted = rows.min(*skip)..rows.min(skip.saturating_add(page_rows));
     let pages = divide(wanted, counts.iter().map(|(&shard, &(count, _))| (shard, count)));
     let asked = pages.iter().map(|(&shard, page)| (shard, Some(page.clone())));
     let mut parts = Vec::new();
     for ((_, columns), page) in
-        scan(node, query, &places, asked.collect()).await?.into_values().zip(pages.values())
+        scan(node, query, places, &cutoffs, asked.collect()).await?.into_values().zip(pages.values())
     {
         let is_cut_short = columns[0].len() as u64 != page.rows.end - page.rows.start;
         parts.push(columns);
@@ -131,7 +222,11 @@ async fn gather(node: Arc<Context>, request: PickEdges, _: Vec<Bytes>) -> Result
     let count = scan::rows_within(&columns, MAX_ROWS_BYTES);
     let columns = Vec::from_iter(columns.iter().map(|column| column.slice(0, count)));
     { Allowance::OF_PICKED_ROWS }.spend(columns.iter().map(Column::memory).sum())?;
-    Ok((rows, columns.iter().map(|column| Bytes::from(column.encode())).collect()))
+    Ok((rows, encode(&if count as u64 == rows { in_order(query, &columns) } else { columns })))
+}
+
+fn encode(columns: &[Column]) -> Vec<Bytes> {
+    columns.iter().map(|column| Bytes::from(column.encode())).collect()
 }
 
 /// Each shard's part of the `wanted` rows, given how many rows each has. The first may fill an answer by itself.
@@ -151,18 +246,35 @@ fn divide(wanted: Range<u64>, counts: impl Iterator<Item = (u32, u64)>) -> BTree
     pages
 }
 
+/// There are none unless only the latest rows are wanted.
+async fn find_cutoffs(
+    node: &Context,
+    query: &EdgeQuery,
+    places: &Places,
+) -> Result<Vec<((u32, u32), Recency)>, Fault> {
+    let ask = |holder, routes: Vec<Route>| async move {
+        let places = routes.iter().map(|route| (route.shard, places[&route.shard].clone())).collect();
+        Ok(holders::call(&node.client, &holder, &FindCutoffs { query: query.clone(), places }, &[]).await?.0)
+    };
+    let shards = places.keys().filter(|_| query.latest.is_some());
+    ask_holders(shards.map(|&shard| query.routes[shard as usize].clone()).collect(), Some(HEAD_START), ask)
+        .await
+}
+
 /// Has the holders of some shards scan them. Returns each shard's count, and the columns of its page if it has one.
 async fn scan(
     node: &Context,
     query: &EdgeQuery,
     places: &Places,
+    cutoffs: &[((u32, u32), Recency)],
     pages: BTreeMap<u32, Option<Page>>,
 ) -> Result<BTreeMap<u32, (u64, Vec<Column>)>, Fault> {
     let malformed = || Fault::Unreadable("a holder's rows are malformed".into());
     let pages = &pages;
     let ask = |holder, routes: Vec<Route>| async move {
         let shards = Vec::from_iter(routes.iter().map(|route| (route.shard, pages[&route.shard].clone())));
-        let request = ScanEdges { query: query.clone(), places: places.clone(), shards };
+        let request =
+            ScanEdges { query: query.clone(), places: places.clone(), cutoffs: cutoffs.to_vec(), shards };
         let (counts, bulk) = holders::call(&node.client, &holder, &request, &[]).await?;
         let mut columns = bulk.iter().map(|bytes| Column::decode(bytes).map_err(|_| malformed()));
         let answer = |((shard, page), count): ((u32, Option<Page>), u64)| {

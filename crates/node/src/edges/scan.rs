@@ -12,13 +12,13 @@ use phantom_format::graph::{Piece, ROWS_A_CHUNK, ShardId, Topology};
 use phantom_protocol::{EdgeQuery, Fault};
 use serde::{Deserialize, Serialize};
 
+use super::cutoffs::{Candidates, Cutoffs, Knowledge};
+use super::latest::Greatest;
+use super::wanted::{Edge, Places, Row};
 use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::edge_rows::EdgeRows;
-
-/// By shard, the indices of the vertices that were named, ascending.
-pub type Places = BTreeMap<u32, Vec<u32>>;
 
 /// Some of a shard's rows. They are cut short at about so many bytes, but not before the first.
 #[derive(Clone, Serialize, Deserialize)]
@@ -26,19 +26,6 @@ pub struct Page {
     pub rows: Range<u64>,
     pub bytes: usize,
 }
-
-/// A wanted edge of one block.
-#[derive(Clone, Copy)]
-struct Edge {
-    /// Its number in the block.
-    number: u64,
-    here: u32,
-    there: u32,
-    leaves_here: bool,
-}
-
-/// A wanted row: its edge, and its place in its chunk.
-type Row = (Edge, u32);
 
 /// Where some rows of one block are.
 #[derive(Clone, Copy)]
@@ -55,6 +42,7 @@ pub struct Scan<'a> {
     fields: Vec<Field>,
     /// With the positions of the fields that it reads.
     filter: Option<(Predicate, Vec<usize>)>,
+    knowledge: Knowledge<'a>,
     /// What is left of it.
     page: Option<Page>,
     /// How many rows have passed the filter.
@@ -71,7 +59,6 @@ impl<'a> Scan<'a> {
         query: &'a EdgeQuery,
         places: &'a Places,
         shard: u32,
-        page: Option<Page>,
     ) -> Result<Self, Fault> {
         let fields = query.snapshot.row_fields();
         let bind = |text| {
@@ -89,7 +76,8 @@ impl<'a> Scan<'a> {
             places,
             fields,
             filter,
-            page,
+            knowledge: Knowledge::Found(const { &Cutoffs::new() }),
+            page: None,
             count: 0,
             parts: Vec::new(),
             ids: [None, None],
@@ -97,7 +85,26 @@ impl<'a> Scan<'a> {
     }
 
     /// Returns how many rows there are, or with a page, its columns.
-    pub async fn run(mut self) -> Result<(u64, Vec<Column>), Fault> {
+    pub async fn run(self, cutoffs: &'a Cutoffs, page: Option<Page>) -> Result<(u64, Vec<Column>), Fault> {
+        let mut scan = Self { knowledge: Knowledge::Found(cutoffs), page, ..self };
+        scan.visit_blocks().await?;
+        Ok((scan.count, join(scan.query, &scan.parts)))
+    }
+
+    /// Finds the cutoffs of the shard's vertices, from all their rows.
+    pub async fn cutoffs(mut self) -> Result<Cutoffs, Fault> {
+        let shard = self.shard.route.shard;
+        let count = self.query.latest.map_or(u64::MAX, |latest| latest.count);
+        self.knowledge = Knowledge::Seeking {
+            latest: self.places[&shard].iter().map(|&index| (index, Greatest::new(count))).collect(),
+            tests_all: self.filter.as_ref().is_some_and(|(filter, _)| filter.may_fail()),
+        };
+        self.visit_blocks().await?;
+        let Knowledge::Seeking { latest, .. } = self.knowledge else { unreachable!("it has not changed") };
+        Ok(latest.iter().filter_map(|(&index, rows)| Some(((shard, index), *rows.cutoff()?))).collect())
+    }
+
+    async fn visit_blocks(&mut self) -> Result<(), Fault> {
         let topology = Topology::decode(self.shard.piece(Piece::TOPOLOGY).await?)?;
         let mut is_named = vec![false; topology.vertices() as usize];
         self.places[&topology.shard().0].iter().for_each(|&index| is_named[index as usize] = true);
@@ -107,7 +114,7 @@ impl<'a> Scan<'a> {
                 self.visit_block(other, &edges).await?;
             }
         }
-        Ok((self.count, join(self.query, &self.parts)))
+        Ok(())
     }
 
     fn is_page_full(&self) -> bool {
@@ -116,7 +123,12 @@ impl<'a> Scan<'a> {
 
     fn wanted_edges(&self, topology: &Topology, is_named: &[bool], other: ShardId) -> Vec<Edge> {
         let needs_both_ends = self.query.needs_both_ends;
-        let named_there = self.places.get(&other.0).map_or(&[][..], Vec::as_slice);
+        // A cutoff goes by all of a vertex's rows, whoever answers for them.
+        let named_there = self
+            .places
+            .get(&other.0)
+            .filter(|_| matches!(self.knowledge, Knowledge::Found(_)))
+            .map_or(&[][..], Vec::as_slice);
         let mut edges = Vec::new();
         if needs_both_ends && named_there.is_empty() {
             return edges;
@@ -142,8 +154,7 @@ impl<'a> Scan<'a> {
     async fn visit_block(&mut self, other: ShardId, edges: &[Edge]) -> Result<(), Fault> {
         if edges.is_empty() || self.query.snapshot.edge_fields.is_empty() {
             for edges in edges.chunks(ROWS_A_CHUNK) {
-                self.visit(Origin { other, chunk: None }, edges.iter().map(|&edge| (edge, 0)).collect())
-                    .await?;
+                self.visit(Origin { other, chunk: None }, edges, |&edge| std::iter::once((edge, 0))).await?;
             }
             return Ok(());
         }
@@ -159,15 +170,19 @@ impl<'a> Scan<'a> {
                 let (_, rows) = &by_edge[(edge.number - span.edges.start) as usize];
                 rows.clone().map(move |row| (edge, row as u32))
             };
-            let rows = wanted.iter().flat_map(rows_of).collect();
-            self.visit(Origin { other, chunk: Some((&stored, span.chunk)) }, rows).await?;
+            self.visit(Origin { other, chunk: Some((&stored, span.chunk)) }, wanted, rows_of).await?;
         }
         Ok(())
     }
 
-    /// Counts those of the rows that pass the filter, and keeps those that are on the page.
-    async fn visit(&mut self, origin: Origin<'_>, rows: Vec<Row>) -> Result<(), Fault> {
-        let rows = self.passing(origin, rows).await?;
+    /// Counts those of the `rows` of some edges that are in the answer, and keeps those that are on the page.
+    async fn visit<R: Iterator<Item = Row>>(
+        &mut self,
+        origin: Origin<'_>,
+        edges: &[Edge],
+        rows: impl Fn(&Edge) -> R,
+    ) -> Result<(), Fault> {
+        let rows = self.picked(origin, edges, rows).await?;
         let first = self.count;
         self.count += rows.len() as u64;
         let Some(page) =
@@ -189,6 +204,32 @@ impl<'a> Scan<'a> {
         self.page = Some(Page { rows: start..page.rows.end, bytes });
         self.parts.push(columns);
         Ok(())
+    }
+
+    /// Those that pass the filter, and that one of their ends picks.
+    async fn picked<R: Iterator<Item = Row>>(
+        &mut self,
+        origin: Origin<'_>,
+        edges: &[Edge],
+        rows: impl Fn(&Edge) -> R,
+    ) -> Result<Vec<Row>, Fault> {
+        let Some(latest) = self.query.latest else {
+            let rows = edges.iter().flat_map(rows).collect();
+            return self.passing(origin, rows).await;
+        };
+        let times = match latest.time.zip(origin.chunk) {
+            Some((time, (stored, chunk))) => Some(stored.column(chunk, time).await?),
+            None => None,
+        };
+        let shards = [ShardId(self.shard.route.shard), origin.other];
+        let candidates =
+            Candidates::new(latest, self.places, shards, origin.chunk.map_or(0, |(_, chunk)| chunk), times);
+        let rows = candidates.picked(&self.knowledge, edges, rows);
+        let rows = if rows.is_empty() { rows } else { self.passing(origin, rows).await? };
+        if let Knowledge::Seeking { latest, .. } = &mut self.knowledge {
+            candidates.offer(&rows, latest);
+        }
+        Ok(rows)
     }
 
     async fn passing(&mut self, origin: Origin<'_>, rows: Vec<Row>) -> Result<Vec<Row>, Fault> {
@@ -234,7 +275,7 @@ impl<'a> Scan<'a> {
     }
 }
 
-fn refusal(error: phantom_filter::Error) -> Fault {
+pub fn refusal(error: phantom_filter::Error) -> Fault {
     Fault::Input(format!("--edge-where: {error}"))
 }
 

@@ -6,16 +6,16 @@
 
 mod disk;
 mod link;
-mod processor;
+pub mod processor;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_protocol::{Measurement, Report, Resource, Vitals};
+use phantom_runtime::CoreTimes;
 use tokio::time::Instant;
 
 pub use self::link::serve;
-pub use self::processor::LongestStall;
 use self::processor::StallDetector;
 use crate::context::Context;
 use crate::reports::ReportQueue;
@@ -45,6 +45,7 @@ struct Counters {
     sent: u64,
     synced: u64,
     disk_wait: Duration,
+    cores: Option<CoreTimes>,
 }
 
 impl Counters {
@@ -57,6 +58,7 @@ impl Counters {
             sent: traffic.sent(),
             synced: disk.synced,
             disk_wait: disk.wait,
+            cores: node.workers.core_times(),
         }
     }
 }
@@ -79,6 +81,8 @@ impl<'a> Monitor<'a> {
             free_space: *self.node.free_space.lock(),
             tail_room: self.node.keeping.room(),
             cores: self.node.workers.usable_cores(),
+            stolen: self.last.cores.zip(earlier.cores).and_then(|(now, earlier)| now.stolen_since(earlier)),
+            host_cores: self.last.cores.map_or(0, |times| times.host_cores),
             clock: self.node.witness.clock(),
             was_stalled: self.stalls.take_finding(),
             seconds: (self.last.at - earlier.at).as_secs_f64(),

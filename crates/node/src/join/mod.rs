@@ -96,7 +96,12 @@ fn names_in(job: &Job, algorithms: Registry) -> BTreeSet<String> {
     let filters = job.filters().filter_map(|text| Filter::parse(as_written(text, &job.used)).ok());
     let parts = Measure::parts(&algorithms.measures(job));
     let measures = parts.iter().filter_map(|part| Quantity::parse(part).ok());
-    filters.flat_map(|it| it.columns_in(&[])).chain(measures.flat_map(|it| it.columns_in(&[]))).collect()
+    let of_rows = algorithms.rows(job).and_then(|rows| rows.vertex_columns().ok()).unwrap_or_default();
+    filters
+        .flat_map(|it| it.columns_in(&[]))
+        .chain(measures.flat_map(|it| it.columns_in(&[])))
+        .chain(of_rows)
+        .collect()
 }
 
 struct Join<'a> {
@@ -218,12 +223,12 @@ type Read = (Column, Vec<Column>, Vec<Option<Precision>>);
 async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]) -> Result<Read, Fault> {
     let stored = shard.result(result.output).await?;
     let mut columns = Vec::new();
-    for &at in wanted {
-        let column =
-            stored.columns.get(at).ok_or_else(|| Fault::Unreadable("a result lacks a column".into()))?;
+    // A result of an earlier release may lack the last ones. Only the jobs that name those fail.
+    let present = wanted.iter().map_while(|&at| stored.columns.get(at));
+    for column in present.clone() {
         columns.push(directory::show(shard, &result.routes, column.clone(), Allowance::UNLIMITED).await?);
     }
-    let precisions = wanted.iter().map(|&at| stored.columns[at].precision).collect();
+    let precisions = present.map(|column| column.precision).collect();
     Ok((shard.ids().await?.filter(&stored.has_row), columns, precisions))
 }
 
@@ -242,7 +247,7 @@ fn line_up(
         .zip(0..)
         .for_each(|(&index, row)| rows[index as usize] = Some(row));
     let unwanted = ResultColumn::from(Column::ints(Vec::new()));
-    let mut columns = vec![unwanted; wanted.last().map_or(0, |last| last + 1)];
+    let mut columns = vec![unwanted; wanted[..empty.len()].last().map_or(0, |last| last + 1)];
     for (number, (&at, empty)) in wanted.iter().zip(empty).enumerate() {
         let parts = Vec::from_iter(pieces.iter().map(|piece| piece.columns[number].clone()));
         let column =

@@ -124,7 +124,19 @@ impl Writer {
                         match self.ids_of(sampled).await? {
                             Ok(sampled) => {
                                 let bytes = parts.iter().map(|part| part.len() as u64).sum();
-                                (Ok(Answer { rows, bytes, sampled, skipped, iterations, converged }), parts)
+                                let pieces = Vec::new();
+                                (
+                                    Ok(Answer {
+                                        rows,
+                                        bytes,
+                                        sampled,
+                                        skipped,
+                                        iterations,
+                                        converged,
+                                        pieces,
+                                    }),
+                                    parts,
+                                )
                             }
                             Err(reason) => (Err(reason), Vec::new()),
                         }

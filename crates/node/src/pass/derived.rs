@@ -7,8 +7,10 @@ use std::sync::Arc;
 
 use phantom_algorithms::{EdgeInput, Input};
 use phantom_format::columns::Bitmap;
+use phantom_format::graph::Topology;
 use phantom_layout::Layout;
 use phantom_protocol::Fault;
+use phantom_runtime::Workers;
 
 use crate::build;
 use crate::cache::Key;
@@ -53,16 +55,20 @@ fn vertices_of(inputs: &[Input]) -> Option<Vec<Bitmap>> {
     Some(all)
 }
 
-fn derive(
-    RowReader { node, graph, .. }: &RowReader,
-    edges: &EdgeInput,
-    vertices: Option<&[Bitmap]>,
-) -> Result<Layout, Fault> {
-    let workers = &affordable_workers(node);
+fn derive(reader: &RowReader, edges: &EdgeInput, vertices: Option<&[Bitmap]>) -> Result<Layout, Fault> {
+    let workers = &affordable_workers(reader.node);
     let kept = edges.values.bits().expect("only presence was asked for");
-    let topologies = edges.order.keeping(kept, vertices, workers).into_iter().enumerate();
-    let shards = workers.map(topologies, |(shard, topology)| (graph.layout.keys(shard).collect(), topology));
+    lay_out(reader, edges.order.keeping(kept, vertices, workers), workers)
+}
+
+/// A layout of this node's vertices with other edges.
+pub fn lay_out(
+    RowReader { graph, .. }: &RowReader,
+    topologies: Vec<Topology>,
+    workers: &Workers,
+) -> Result<Layout, Fault> {
+    let with_keys = |(shard, topology)| (graph.layout.keys(shard).collect(), topology);
     let mut builder = build::start(&graph.snapshot, &graph.peers)?;
-    builder.add(shards, workers);
+    builder.add(workers.map(topologies.into_iter().enumerate(), with_keys), workers);
     builder.finish(workers).map_err(build::no_room)
 }

@@ -22,6 +22,7 @@ use super::{Requests, parts};
 use crate::backlog::Backlog;
 use crate::inputs::Lookups;
 use crate::local_graph::LocalGraph;
+use crate::memory::hold_to_grant;
 use crate::routes::LatestRoutes;
 use crate::run::{Routes, Run};
 
@@ -121,6 +122,13 @@ impl Keeper for NodeKeeper {
     fn share_done(&self, share: f64) {
         if self.next_progress.is_some() {
             self.run.report(Event::Advanced(share));
+        }
+    }
+
+    fn needs(&self, bytes: u64) {
+        hold_to_grant(&self.run.node, bytes);
+        if self.next_progress.is_some() {
+            self.run.report(Event::Needs(bytes));
         }
     }
 

@@ -1,16 +1,22 @@
 //! This node's part in one attempt at a pass: its inputs, its checkpoints and its outputs.
 //!
-//! The engine computes and knows no disk. This module gives it the jobs' inputs and the checkpoint to resume from. The
+//! The engine computes and knows no disk. This module gives it the jobs' inputs, by [`reading`] them, and the checkpoint to resume from. The
 //! [`keeper`] takes its checkpoints and [`answers`], and both are stored while it goes on computing. A checkpoint's
-//! [`parts`] also hold the inputs, so a pass that resumes evaluates no filter.
+//! [`parts`] also hold the inputs, so a pass that resumes evaluates no filter. A pass whose jobs get to few vertices runs on just their
+//! [`neighbourhood`], and one that drops its [`isolated`] vertices finds those first. One whose result is [`by_row`] does without the engine.
 
 mod answers;
+mod by_row;
 mod derived;
 mod edges;
+mod isolated;
 mod keeper;
+mod neighbourhood;
 mod parts;
+mod reading;
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use phantom_bsp::Rounds;
 use phantom_engine::{Budget, Cadence, Narrowing, Stop};
@@ -18,15 +24,13 @@ use phantom_protocol::{Event, Fault, LaneSet, Pass};
 use tokio::sync::watch;
 
 use self::keeper::NodeKeeper;
+use self::neighbourhood::Attempt;
+use self::reading::{Prepared, Reading, looks_up_in_rounds};
 use crate::gauges;
-use crate::inputs::{InputReader, Lookups};
-use crate::join::join;
 use crate::local_graph::LocalGraph;
 use crate::memory::{affordable_workers, hold_to_grant};
 use crate::routes::LatestRoutes;
-use crate::row_reader::RowReader;
 use crate::run::{Channel, Run};
-use crate::used::Elsewhere;
 
 /// What the leader has asked of a pass since it started.
 #[derive(Clone, Copy, Default)]
@@ -45,41 +49,27 @@ pub async fn run(
     requests: watch::Receiver<Requests>,
 ) -> Result<Event, Fault> {
     hold_to_grant(&run.node, order.memory);
+    if let Some(rows) = run.node.config.algorithms.rows(&order.jobs[0]) {
+        return by_row::run(run, &graph, &order, &routes, rows).await;
+    }
     // Opened first: a member whose inputs are slow to read must not look absent to the others.
     let exchange = run.exchange(&graph.peers, Channel::Work);
+    let attempt = Attempt::of(&run.node, &graph.snapshot, &order);
     // All members take part in these rounds, so new routes cannot begin them again.
     let has_rounds = (order.resume.is_none() && looks_up_in_rounds(&order))
-        || order.jobs.iter().any(|job| run.node.config.algorithms.edge_query(job).is_some());
+        || attempt.is_some()
+        || order
+            .jobs
+            .iter()
+            .any(|job| job.drops_isolated() || run.node.config.algorithms.edge_query(job).is_some());
     let of_rounds = has_rounds.then(|| run.exchange(&graph.peers, Channel::Properties));
     let mut rounds = of_rounds.clone().map(|exchange| Rounds::new(exchange, run.node.workers.clone(), ()));
-    let lookups = match order.resume {
-        Some(checkpoint) => {
-            routes
-                .attempt(run, |routes| parts::read_lookups(run, checkpoint, routes, &graph, &order.jobs))
-                .await?
-                .0
-        }
-        None => {
-            look_up(run, &graph, &order, &routes, rounds.as_mut().filter(|_| looks_up_in_rounds(&order)))
-                .await?
-        }
-    };
-    let mut inputs = lookups.inputs(&order.jobs, &graph, run.node.config.algorithms);
-    let mut layout = graph.layout.clone();
-    if let Some(mut rounds) = rounds {
-        let elsewhere = Elsewhere::default();
-        let reader = RowReader {
-            node: &run.node,
-            graph: &graph,
-            routes: routes.latest(),
-            elsewhere,
-            sharing: order.sharing,
-        };
-        edges::add_values(&reader, &mut rounds, &mut inputs).await?;
-        layout = derived::layout_for(&reader, &mut inputs)?;
-    }
-    let sent_in_rounds = of_rounds.map_or(0, |exchange| exchange.stats().bytes_sent);
-    gauges::report_selections(run, &graph, &inputs);
+    let fetched = Arc::default();
+    let reading = Reading { run, graph: &graph, order: &order, routes: &routes, fetched: &fetched };
+    let Prepared { lookups, inputs, layout, neighbourhood } =
+        reading.prepare(attempt, rounds.as_mut()).await?;
+    drop(rounds);
+    let sent_in_rounds = of_rounds.map_or(0, |exchange| exchange.stats().bytes_sent) + fetched.load(Relaxed);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.
     run.node.workers.release_memory_if_much();
@@ -90,7 +80,7 @@ pub async fn run(
         Some(_) => Narrowing { left_out: order.withdrawn.0, breadth: order.breadth },
         None => Narrowing::NONE,
     };
-    let pass = phantom_engine::Pass {
+    let mut pass = phantom_engine::Pass {
         snapshot: graph.snapshot.id.0,
         layout,
         exchange,
@@ -101,6 +91,7 @@ pub async fn run(
         resumes: order.resume.is_some(),
         keeper: keeper.clone(),
     };
+    neighbourhood.into_iter().for_each(|it| it.confine(&mut pass));
     let gauge = (graph.peers.rank == 0).then(|| gauges::report_busy(run));
     let mut cost = tokio::select! {
         biased;
@@ -111,46 +102,6 @@ pub async fn run(
     cost.bytes_sent += sent_in_rounds;
     keeper.finish(cost);
     Err(faults.recv().await.expect("the keeper holds a sender"))
-}
-
-fn looks_up_in_rounds(order: &Pass) -> bool {
-    !order.foreign.is_empty() || order.jobs.iter().any(|job| job.reads_stored_rows)
-}
-
-async fn look_up(
-    run: &Run,
-    graph: &LocalGraph,
-    order: &Pass,
-    routes: &LatestRoutes,
-    mut rounds: Option<&mut Rounds<()>>,
-) -> Result<Lookups, Fault> {
-    let mut elsewhere = Elsewhere { directory: order.directory.clone(), ..Elsewhere::default() };
-    if let Some(rounds) = &mut rounds {
-        elsewhere.joined = join(run, graph, order, routes.latest(), rounds).await?.into();
-    }
-    let look_up = async |routes| {
-        let reader = InputReader { node: &run.node, graph, routes, sharing: order.sharing };
-        reader.look_up(&order.jobs, order.withdrawn, &elsewhere).await
-    };
-    let mut lookups = routes.read(run, look_up).await?;
-    let Some(rounds) = &mut rounds else { return Ok(lookups) };
-
-    let reader =
-        RowReader { node: &run.node, graph, routes: routes.latest(), elsewhere, sharing: order.sharing };
-    let mut first = 0;
-    for (lane, job) in order.jobs.iter().enumerate() {
-        let measures = run.node.config.algorithms.measures(job);
-        if job.reads_stored_rows && !order.withdrawn.contains(lane) {
-            let vertices = lookups.graph_of(job, &order.jobs, graph);
-            for (number, by_shard) in
-                (first..).zip(reader.aggregate(rounds, job, &measures, &vertices).await?)
-            {
-                lookups.set_measurements(number, by_shard);
-            }
-        }
-        first += measures.len();
-    }
-    Ok(lookups)
 }
 
 fn fault_of(stop: Stop) -> Fault {

@@ -1,13 +1,14 @@
 //! Brings a column of the vertex table to its vertices' shards, when something first names it.
 //!
 //! A load leaves the table in the order of its input. A node that wants one shard's chunks of a column must [`gather`] them:
-//! it asks the leader for the [`whereabouts`] of the shards that are the rows' sources, and their holders for the rows. The
-//! first such request has a holder [`scatter`] its source's part of the column by destination. Both keep what they have made
+//! it asks the leader for the [`whereabouts`] of the shards that are the rows' sources, and [`pull`]s the rows from their
+//! holders. The first such request has a holder [`scatter`] its source's part of the column by destination. Both keep what they have made
 //! on a [`shelf`], so a column is decoded once, and crosses the network once for each node that reads a shard of it.
 //!
 //! No run owns this work, and the leader does not know of it. Whatever is lost of it is made again on demand.
 
 mod gather;
+mod pull;
 mod repeats;
 mod scatter;
 mod shelf;
@@ -18,10 +19,10 @@ use std::sync::{Arc, OnceLock, Weak};
 use bytes::Bytes;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, RunId};
-use phantom_storage::Pace;
 use phantom_transport::Server;
-use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::sync::Semaphore;
 
+use self::pull::Asking;
 use self::shelf::Shelves;
 pub use self::shelf::tidy;
 use self::whereabouts::Whereabouts;
@@ -31,11 +32,11 @@ use crate::context::Context;
 const SLACK_A_SCATTER: u64 = 32 << 20;
 const SLACK_A_GATHER: u64 = 6 << 20;
 
-/// About so many gathers still run side by side, however large they are.
-const FEWEST_GATHERS: usize = 4;
+/// How many columns are pulled at once. One whose holder hangs thus keeps no other waiting.
+const PULLED_AT_ONCE: usize = 8;
 
 /// One shard's part of one column.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ShardColumn {
     pub snapshot: RunId,
     pub shard: u32,
@@ -50,13 +51,8 @@ pub struct Reshaping {
     node: OnceLock<Weak<Context>>,
     scatter_turns: Arc<Semaphore>,
     gather_turns: Arc<Semaphore>,
-    /// The room for rows that are on their way has a part for each gather that may be under way.
-    parts_of_room: Semaphore,
-    part_bytes: usize,
-    /// The most parts that one gather takes.
-    most_parts: usize,
-    /// How quickly other nodes' rows have lately come.
-    pace: Pace,
+    pull_turns: Arc<Semaphore>,
+    asking: Asking,
 }
 
 /// Adds the handler through which other nodes ask this one for rows.
@@ -75,18 +71,9 @@ impl Reshaping {
             node: OnceLock::new(),
             scatter_turns: Semaphore::new(scatters).into(),
             gather_turns: Semaphore::new(gathers).into(),
-            parts_of_room: Semaphore::new(gathers),
-            part_bytes: shares.slack as usize / 4 / gathers,
-            most_parts: gathers.div_ceil(FEWEST_GATHERS),
-            pace: Pace::default(),
+            pull_turns: Semaphore::new(PULLED_AT_ONCE).into(),
+            asking: Asking::new(shares),
         }
-    }
-
-    /// Waits for room for about so many bytes of rows, and says for how many it is. Large gathers thus run fewer at a time.
-    async fn window(&self, bytes: usize) -> (usize, SemaphorePermit<'_>) {
-        let parts = bytes.div_ceil(self.part_bytes).clamp(1, self.most_parts);
-        let room = self.parts_of_room.acquire_many(parts as u32).await.expect("the room is never closed");
-        (parts * self.part_bytes, room)
     }
 
     /// Returns once this node has the chunks. A [`Fault::Input`] says that the column is damaged, which nothing will mend.

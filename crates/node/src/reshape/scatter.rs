@@ -1,6 +1,7 @@
 //! A holder's part in reshaping a column: it decodes a source's rows, sorts them by destination, and hands them out.
 
 use std::collections::VecDeque;
+use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,14 +13,14 @@ use phantom_format::graph::{
     Bundle, Form, Piece, Slab, SplitIndex, decode_column, decode_destinations, decode_splits,
 };
 use phantom_protocol::memory::Shares;
-use phantom_protocol::{Fault, HeldSplit, Route, Snapshot};
+use phantom_protocol::{Fault, HeldSplit, Route, RunId, Snapshot};
 use phantom_runtime::memory::with_room;
 use phantom_tables::decode_excerpt;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
-use super::shelf::{self, Making, Scattered, ShelfFile};
+use super::shelf::{self, Kept, Making, Scattered, ShelfFile};
 use super::{ShardColumn, mismatch};
 use crate::context::Context;
 use crate::holders::HEAD_START;
@@ -32,14 +33,17 @@ const SORTED_ONE_IN: u64 = 64;
 const LEAST_SORTED: u64 = 512 << 10;
 const MOST_SORTED: u64 = 4 << 20;
 
-/// Asks for the rows that some sources have for one shard, in order. The answer's bulk has them as encoded columns.
-#[derive(Clone, Serialize, Deserialize)]
+/// Asks for the rows that some sources have for some shards: shard by shard, and in the sources' order. The answer's bulk has
+/// them as encoded columns.
+#[derive(Serialize, Deserialize)]
 pub struct Pull {
-    pub wanted: ShardColumn,
+    pub snapshot: RunId,
+    pub column: usize,
+    pub shards: Vec<u32>,
     pub sources: Vec<u32>,
     /// How many of those rows the asker has already.
     pub after: usize,
-    /// The answer ends once it has this many bytes. With none, the holder only begins its work.
+    /// The answer ends once it has this many bytes.
     pub enough: usize,
 }
 
@@ -48,7 +52,12 @@ pub enum Pulled {
     /// The sources are being scattered, so ask again.
     NotYet,
     /// The bulk begins with some rows that the asker has already, if it had those from another holder.
-    Rows { repeated: usize, are_last: bool },
+    Rows {
+        repeated: usize,
+        /// For each column in the bulk, its shard and how many rows it has.
+        counts: Vec<(u32, usize)>,
+        are_last: bool,
+    },
 }
 
 impl Request for Pull {
@@ -61,7 +70,11 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
     server.handle(move |pull: Pull, _| {
         let node = node.clone();
         async move {
-            match pull.answer(&node).await {
+            let answer = async {
+                let (pulled, rows) = pull.answer(&node).await?;
+                Ok((pulled, shelf::read(&node, pull.snapshot, rows).await?))
+            };
+            match answer.await {
                 Ok((pulled, bulk)) => (Ok(pulled), bulk),
                 Err(fault) => (Err(fault), Vec::new()),
             }
@@ -70,38 +83,46 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 }
 
 impl Pull {
-    pub async fn answer(&self, node: &Arc<Context>) -> Result<(Pulled, Vec<Bytes>), Fault> {
-        let sources = self.sources.iter().map(|&shard| scattered(node, ShardColumn { shard, ..self.wanted }));
-        let patience = if self.enough == 0 { Duration::ZERO } else { PATIENCE };
-        let Ok(sources) = timeout(patience, join_all(sources)).await else {
+    pub async fn answer(&self, node: &Arc<Context>) -> Result<(Pulled, Vec<Kept>), Fault> {
+        let Self { snapshot, column, .. } = *self;
+        let sources =
+            self.sources.iter().map(|&shard| scattered(node, ShardColumn { snapshot, shard, column }));
+        let Ok(sources) = timeout(PATIENCE, join_all(sources)).await else {
             return Ok((Pulled::NotYet, Vec::new()));
         };
         let sources = sources.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let of_shard = |shard: u32| {
+            let pieces = sources.iter().filter_map(move |source| source.get(shard as usize)).flatten();
+            pieces.map(move |piece| (shard, piece))
+        };
         let mut repeated = self.after;
+        let mut counts = Vec::new();
         let mut chosen = Vec::new();
         let mut bytes = 0;
         let mut are_last = true;
-        for (rows, kept) in
-            sources.iter().filter_map(|source| source.get(self.wanted.shard as usize)).flatten()
-        {
+        for (shard, (rows, kept)) in self.shards.iter().copied().flat_map(of_shard) {
             if chosen.is_empty() && repeated >= *rows {
                 repeated -= rows;
             } else if bytes < self.enough {
                 bytes += kept.size();
+                counts.push((shard, *rows));
                 chosen.push(kept.clone());
             } else {
                 are_last = false;
                 break;
             }
         }
-        Ok((Pulled::Rows { repeated, are_last }, shelf::read(node, self.wanted.snapshot, chosen).await?))
+        Ok((Pulled::Rows { repeated, counts, are_last }, chosen))
     }
 }
 
 fn scattered(node: &Arc<Context>, source: ShardColumn) -> Making<Scattered> {
-    let shelf = node.reshaping.shelves.of(source.snapshot);
-    let work = || scatter(node.clone(), shelf.file.clone(), source);
-    shelf.scattered.make(node, source, &node.reshaping.scatter_turns, work)
+    let shelf = node.reshaping.shelves.scattered.of(source.snapshot);
+    let make = |_: &[u32]| {
+        let scattering = scatter(node.clone(), shelf.file.clone(), source);
+        vec![shelf::make(node, &node.reshaping.scatter_turns, ready(Ok(())), |()| scattering)]
+    };
+    shelf.find_or_make(source, [source.shard], make)
 }
 
 async fn scatter(node: Arc<Context>, file: Arc<ShelfFile>, source: ShardColumn) -> Result<Scattered, Fault> {

@@ -1,6 +1,6 @@
 //! What a node has made of each snapshot's columns, in a scratch file. Each thing is made once, however many ask for it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -27,7 +27,7 @@ const TIDY_INTERVAL: Duration = Duration::from_secs(5);
 #[derive(Clone)]
 pub enum Kept {
     OnDisk(Arc<Spill>, Extent),
-    /// The disk did not take them.
+    /// They have just come, or the disk did not take them.
     InMemory(Bytes),
 }
 
@@ -37,17 +37,29 @@ pub type Scattered = Vec<Vec<(usize, Kept)>>;
 /// The outcome of some work that goes on for as long as a clone of this exists, whether or not it is polled.
 pub type Making<T> = Shared<BoxFuture<'static, Result<Arc<T>, Fault>>>;
 
-/// By snapshot, with when it was last used.
+/// Some work, and whether it has failed for a reason that may pass.
+pub struct Product<T> {
+    pub outcome: Making<T>,
+    has_setback: Arc<AtomicBool>,
+}
+
+/// The two kinds have files of their own. What is scattered is of no use once all have pulled it, so it is the first to go.
 #[derive(Default)]
-pub struct Shelves(Mutex<BTreeMap<RunId, (Arc<Shelf>, Instant)>>);
+pub struct Shelves {
+    pub scattered: Rack<Scattered>,
+    pub gathered: Rack<Vec<Kept>>,
+}
+
+/// A shelf for each snapshot, with when it was last used.
+#[derive(Default)]
+pub struct Rack<T>(Mutex<BTreeMap<RunId, Used<T>>>);
+
+type Used<T> = (Arc<Shelf<T>>, Instant);
 
 #[derive(Default)]
-pub struct Shelf {
+pub struct Shelf<T> {
     pub file: Arc<ShelfFile>,
-    pub scattered: Products<Scattered>,
-    pub gathered: Products<Vec<Kept>>,
-    /// The columns that the holders of all sources have been told to scatter.
-    pub announced: Mutex<BTreeSet<usize>>,
+    products: Mutex<BTreeMap<ShardColumn, Product<T>>>,
 }
 
 #[derive(Default)]
@@ -56,46 +68,61 @@ pub struct ShelfFile {
     has_overflowed: AtomicBool,
 }
 
-/// Each comes with whether it has failed for a reason that may pass.
-#[derive(Default)]
-pub struct Products<T>(Mutex<BTreeMap<ShardColumn, (Making<T>, Setback)>>);
-
-type Setback = Arc<AtomicBool>;
-
 impl Shelves {
-    pub fn of(&self, snapshot: RunId) -> Arc<Shelf> {
+    pub fn forget(&self, snapshot: RunId) {
+        self.scattered.0.lock().remove(&snapshot);
+        self.gathered.0.lock().remove(&snapshot);
+    }
+
+    fn drop_idle(&self, free_bytes: u64) {
+        let has_overflowed = self.scattered.has_overflowed() || self.gathered.has_overflowed();
+        self.scattered.drop_idle(has_overflowed || self.size() > free_bytes / 4);
+        self.gathered.drop_idle(self.gathered.has_overflowed() || self.gathered.size() > free_bytes / 4);
+    }
+
+    fn size(&self) -> u64 {
+        self.scattered.size() + self.gathered.size()
+    }
+
+    /// Whether a `file` may grow on a disk with so many `free_bytes`. It may be on no shelf.
+    fn have_room_for(&self, file: &ShelfFile, free_bytes: u64) -> bool {
+        self.size().max(file.size()) < free_bytes
+    }
+
+    /// Drops those that hold columns in memory, because the node is short of it.
+    pub fn shed(&self) {
+        self.scattered.shed();
+        self.gathered.shed();
+    }
+}
+
+impl<T: Default> Rack<T> {
+    pub fn of(&self, snapshot: RunId) -> Arc<Shelf<T>> {
         let mut shelves = self.0.lock();
         let shelf = shelves.remove(&snapshot).map(|(shelf, _)| shelf).unwrap_or_default();
         shelves.insert(snapshot, (shelf.clone(), Instant::now()));
         shelf
     }
 
-    pub fn forget(&self, snapshot: RunId) {
-        self.0.lock().remove(&snapshot);
+    fn size(&self) -> u64 {
+        self.0.lock().values().map(|(shelf, _)| shelf.file.size()).sum()
     }
 
-    fn drop_idle(&self, free_bytes: u64) {
-        let shelves = &mut *self.0.lock();
-        let files = || shelves.values().map(|(shelf, _)| &shelf.file);
-        let is_short = files().map(|file| file.size()).sum::<u64>() > free_bytes / 4
-            || files().any(|file| file.has_overflowed.load(Relaxed));
-        shelves.retain(|_, (shelf, used_at)| {
-            if shelf.scattered.are_awaited() || shelf.gathered.are_awaited() {
-                // The wait may last until just before the next look.
+    fn has_overflowed(&self) -> bool {
+        self.0.lock().values().any(|(shelf, _)| shelf.file.has_overflowed.load(Relaxed))
+    }
+
+    fn drop_idle(&self, is_short: bool) {
+        self.0.lock().retain(|_, (shelf, used_at)| {
+            if shelf.products.lock().values().any(|product| product.outcome.strong_count() > Some(1)) {
+                // Somebody waits, and that may last until just before the next look.
                 *used_at = Instant::now() + TIDY_INTERVAL;
             }
             used_at.elapsed() < if is_short { TIDY_INTERVAL } else { LONGEST_IDLE }
         });
     }
 
-    /// Whether a `file` may grow on a disk with so many `free_bytes`. Its shelf may have been dropped.
-    fn have_room_for(&self, file: &ShelfFile, free_bytes: u64) -> bool {
-        let taken: u64 = self.0.lock().values().map(|(shelf, _)| shelf.file.size()).sum();
-        taken.max(file.size()) < free_bytes
-    }
-
-    /// Drops those that hold columns in memory, because the node is short of it.
-    pub fn shed(&self) {
+    fn shed(&self) {
         self.0.lock().retain(|_, (shelf, _)| !shelf.file.has_overflowed.load(Relaxed));
     }
 }
@@ -112,60 +139,84 @@ fn free_bytes(node: &Context) -> u64 {
     node.free_space.lock().map_or(u64::MAX, |free| free.bytes)
 }
 
-impl<T: Send + Sync + 'static> Products<T> {
-    fn are_awaited(&self) -> bool {
-        self.0.lock().values().any(|(making, _)| making.strong_count() > Some(1))
+impl<T> Shelf<T> {
+    /// What is being made, or has had a lasting outcome.
+    pub fn find(&self, wanted: ShardColumn) -> Option<Making<T>> {
+        self.products.lock().get(&wanted).and_then(Product::unless_set_back)
     }
 
-    /// Begins `work` on a driver when it gets one of the `turns`, unless it is under way or has had a lasting outcome.
-    pub fn make<F: Future<Output = Result<T, Fault>> + Send + 'static>(
+    /// If that is lacking, `make` gives a product for each of the `shards` that lack the column. The wanted one is among them.
+    pub fn find_or_make(
         &self,
-        node: &Context,
-        key: ShardColumn,
-        turns: &Arc<Semaphore>,
-        work: impl FnOnce() -> F,
+        wanted: ShardColumn,
+        shards: impl IntoIterator<Item = u32>,
+        make: impl FnOnce(&[u32]) -> Vec<Product<T>>,
     ) -> Making<T> {
-        let mut products = self.0.lock();
-        if let Some((making, _)) = products.get(&key).filter(|(_, setback)| !setback.load(Relaxed)) {
-            return making.clone();
+        let mut products = self.products.lock();
+        let find = |shard| products.get(&ShardColumn { shard, ..wanted }).and_then(Product::unless_set_back);
+        if let Some(making) = find(wanted.shard) {
+            return making;
         }
-        let workers = node.workers.clone();
-        let address = node.config.address.clone();
-        let turns = turns.clone();
-        let work = work();
-        let setback = Setback::default();
-        let noted = setback.clone();
-        let mut task = JoinSet::new();
-        task.spawn(async move {
-            let _turn = turns.acquire().await;
-            let made = workers.drive_in_spare_memory(Precedence::ForRun, work).await;
-            let made = made.unwrap_or_else(|error| Err(Fault::OutOfMemory(format!("at {address} {error}"))));
-            noted.store(!matches!(made, Ok(_) | Err(Fault::Input(_))), Relaxed);
-            made.map(Arc::new)
-        });
-        let outcome = async move {
-            let joined = task.join_next().await.expect("there is a task");
-            joined.map_err(|error| Fault::Network(None, error.to_string()))?
-        };
-        let making = outcome.boxed().shared();
-        products.insert(key, (making.clone(), setback));
-        making
+        let lacking = Vec::from_iter(shards.into_iter().filter(|&shard| find(shard).is_none()));
+        products.extend(lacking.iter().map(|&shard| ShardColumn { shard, ..wanted }).zip(make(&lacking)));
+        products[&wanted].outcome.clone()
     }
+}
+
+impl<T> Product<T> {
+    fn unless_set_back(&self) -> Option<Making<T>> {
+        (!self.has_setback.load(Relaxed)).then(|| self.outcome.clone())
+    }
+}
+
+/// Begins `work` on a driver, once it has its `input` and one of the `turns`.
+pub fn make<I: Send, T: Send + Sync + 'static, F: Future<Output = Result<T, Fault>> + Send + 'static>(
+    node: &Context,
+    turns: &Arc<Semaphore>,
+    input: impl Future<Output = Result<I, Fault>> + Send + 'static,
+    work: impl FnOnce(I) -> F + Send + 'static,
+) -> Product<T> {
+    let workers = node.workers.clone();
+    let address = node.config.address.clone();
+    let turns = turns.clone();
+    let making = async move {
+        let work = work(input.await?);
+        let _turn = turns.acquire().await;
+        let made = workers.drive_in_spare_memory(Precedence::ForRun, work).await;
+        made.unwrap_or_else(|error| Err(Fault::OutOfMemory(format!("at {address} {error}"))))
+    };
+    let has_setback = Arc::<AtomicBool>::default();
+    let noted = has_setback.clone();
+    let mut task = JoinSet::new();
+    task.spawn(async move {
+        let made = making.await;
+        noted.store(!matches!(made, Ok(_) | Err(Fault::Input(_))), Relaxed);
+        made.map(Arc::new)
+    });
+    let outcome = async move {
+        let joined = task.join_next().await.expect("there is a task");
+        joined.map_err(|error| Fault::Network(None, error.to_string()))?
+    };
+    Product { outcome: outcome.boxed().shared(), has_setback }
 }
 
 impl ShelfFile {
     /// Keeps some lists of bytes. All shelves together may take half of the disk's room at most, since outputs need it more.
-    pub async fn keep(self: &Arc<Self>, node: &Context, lists: Vec<Vec<u8>>) -> Vec<Kept> {
+    pub async fn keep<B: Into<Bytes> + Send + 'static>(
+        self: &Arc<Self>,
+        node: &Context,
+        lists: Vec<B>,
+    ) -> Vec<Kept> {
         let file = self.clone();
         let scratch = node.store.scratch();
         let has_room = node.reshaping.shelves.have_room_for(self, free_bytes(node));
-        let keep = move |bytes: Vec<u8>| {
+        let keep = move |bytes: Bytes| {
             has_room.then(|| file.append(&scratch, &bytes)).flatten().unwrap_or_else(|| {
                 file.has_overflowed.store(true, Relaxed);
-                Kept::InMemory(bytes.into())
+                Kept::InMemory(bytes)
             })
         };
-        node.workers.writing(move || lists.into_iter().map(keep).collect()).await
+        node.workers.writing(move || lists.into_iter().map(B::into).map(keep).collect()).await
     }
 
     fn append(&self, scratch: &Scratch, bytes: &[u8]) -> Option<Kept> {
@@ -185,6 +236,10 @@ impl ShelfFile {
 }
 
 impl Kept {
+    pub fn in_memory(&self) -> Option<Bytes> {
+        if let Self::InMemory(bytes) = self { Some(bytes.clone()) } else { None }
+    }
+
     pub fn size(&self) -> usize {
         match self {
             Self::OnDisk(_, extent) => extent.size() as usize,
@@ -195,6 +250,9 @@ impl Kept {
 
 /// Reads back some of a snapshot's shelf. If that fails the shelf is dropped, so the next try makes everything again.
 pub async fn read(node: &Context, snapshot: RunId, wanted: Vec<Kept>) -> Result<Vec<Bytes>, Fault> {
+    if let Some(all) = wanted.iter().map(Kept::in_memory).collect() {
+        return Ok(all);
+    }
     let room = room_for_task(async { wanted.iter().map(Kept::size).sum() }).await;
     let read_one = |kept| match kept {
         Kept::OnDisk(spill, extent) => spill.read(extent),
@@ -220,7 +278,7 @@ mod tests {
         let scratch = Scratch::new(Arc::new(phantom_storage::MemoryDisk::default()));
         let mut free_bytes = 1000;
         for snapshot in 0..4 {
-            let file = shelves.of(RunId(snapshot)).file.clone();
+            let file = shelves.gathered.of(RunId(snapshot)).file.clone();
             while shelves.have_room_for(&file, free_bytes) {
                 free_bytes -= file.append(&scratch, &[0; 10]).unwrap().size() as u64;
             }
@@ -231,12 +289,12 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_full_disk_keeps_a_shelf_for_as_long_as_somebody_waits_for_its_column() {
         let shelves = Shelves::default();
-        let shelf = shelves.of(RunId(1));
+        let shelf = shelves.gathered.of(RunId(1));
         shelf.file.has_overflowed.store(true, Relaxed);
         let making: Making<_> = std::future::pending().boxed().shared();
-        shelf.gathered.0.lock().insert(
+        shelf.products.lock().insert(
             ShardColumn { snapshot: RunId(1), shard: 0, column: 0 },
-            (making.clone(), Setback::default()),
+            Product { outcome: making.clone(), has_setback: Arc::default() },
         );
         let is_kept_for_long = async || {
             for _ in 0..3 {
@@ -248,5 +306,18 @@ mod tests {
         assert!(is_kept_for_long().await);
         drop(making);
         assert!(!is_kept_for_long().await);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_disk_that_is_short_of_room_for_both_kinds_keeps_what_was_gathered() {
+        let shelves = Shelves::default();
+        let scratch = Scratch::new(Arc::new(phantom_storage::MemoryDisk::default()));
+        shelves.scattered.of(RunId(1)).file.append(&scratch, &[0; 100]).unwrap();
+        shelves.gathered.of(RunId(1)).file.append(&scratch, &[0; 100]).unwrap();
+        sleep(2 * TIDY_INTERVAL).await;
+        shelves.drop_idle(600);
+        assert_eq!([shelves.scattered.size(), shelves.gathered.size()], [0, 100]);
+        shelves.drop_idle(300);
+        assert_eq!(shelves.size(), 0);
     }
 }

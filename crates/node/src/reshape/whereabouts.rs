@@ -12,8 +12,10 @@ use tokio::time::Instant;
 use crate::questions::Questions;
 use crate::reports::ReportQueue;
 
-/// For how long one answer serves all who want a snapshot's sources.
+/// One answer serves all who want a snapshot's sources for so long, or so long for each of its routes if that is more. Both the
+/// routes and the nodes that ask for them grow with the cluster, and the leader could not send them all every second.
 const FRESH_FOR: Duration = Duration::from_secs(1);
+const FRESH_FOR_A_ROUTE: Duration = Duration::from_millis(5);
 
 type AskedSources = Shared<BoxFuture<'static, Result<Arc<Sources>, Fault>>>;
 
@@ -39,7 +41,7 @@ impl Whereabouts {
 
     pub fn sources(&self, snapshot: RunId) -> AskedSources {
         let mut state = self.0.lock();
-        state.recent.retain(|(_, asked_at, _)| asked_at.elapsed() < FRESH_FOR);
+        state.recent.retain(|(_, asked_at, asked)| still_serves(asked, asked_at.elapsed()));
         if let Some((.., asked)) = state.recent.iter().find(|&&(of, ..)| of == snapshot) {
             return asked.clone();
         }
@@ -71,6 +73,40 @@ impl State {
     }
 }
 
+/// A question that is open always does, since a second one would only make a late leader later.
+fn still_serves(asked: &AskedSources, age: Duration) -> bool {
+    asked.clone().now_or_never().is_none_or(|answer| {
+        let routes = answer.map_or(0, |sources| sources.routes.len());
+        age < FRESH_FOR.max(FRESH_FOR_A_ROUTE * routes as u32)
+    })
+}
+
 fn gone() -> Fault {
     Fault::Unreadable("the snapshot's columns are no longer stored".into())
+}
+
+#[cfg(test)]
+mod tests {
+    use phantom_protocol::{Route, Snapshot};
+
+    use super::*;
+
+    fn answered(shards: u32) -> AskedSources {
+        let route = |shard| Route { shard, sources: Vec::new(), replicas: Vec::new() };
+        let routes = (0..shards).map(route).collect();
+        let sources = Sources { snapshot: Snapshot::empty(RunId(1)).into(), routes };
+        futures::future::ok(sources.into()).boxed().shared()
+    }
+
+    #[test]
+    fn a_question_is_not_repeated_while_it_is_open() {
+        assert!(still_serves(&futures::future::pending().boxed().shared(), 100 * FRESH_FOR));
+    }
+
+    #[test]
+    fn a_large_answer_serves_for_longer() {
+        assert!(still_serves(&answered(32), FRESH_FOR / 2) && !still_serves(&answered(32), FRESH_FOR));
+        assert!(still_serves(&answered(8000), 30 * FRESH_FOR));
+        assert!(!still_serves(&answered(8000), 60 * FRESH_FOR));
+    }
 }

@@ -148,7 +148,14 @@ impl<'a> Folder<'a> {
 
         for (first, edges) in span.rows.clone().step_by(ROWS_AT_ONCE).zip(edges.chunks(ROWS_AT_ONCE)) {
             let rows = Rows { positions, sources: &sources, edges };
-            let columns = columns.iter().map(|(&name, it)| (name, it.slice(first, edges.len()))).collect();
+            let mut columns: Columns =
+                columns.iter().map(|(&name, it)| (name, it.slice(first, edges.len()))).collect();
+            let of_sources =
+                sides[HERE].sources.as_ref().map(|_| self.keep_rows_of_sources(&rows, &mut columns, sides));
+            let rows = Rows { edges: of_sources.as_deref().unwrap_or(edges), ..rows };
+            if rows.edges.is_empty() {
+                continue;
+            }
             let passing = self.passing(&rows, &columns, sides)?;
             for (&unit, latest) in &mut latest {
                 let is_new = |row: usize| {
@@ -169,6 +176,19 @@ impl<'a> Folder<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Leaves in the columns only the rows that count at a source of the job, and gives their edges.
+    fn keep_rows_of_sources(&self, rows: &Rows, columns: &mut Columns, sides: [&Ends; 2]) -> Vec<u32> {
+        let counts = |row: usize| {
+            let (positions, source) = rows.pair(row, Unit::Row);
+            let mut own_sides =
+                self.roles.iter().map(|&(.., is_source)| usize::from(source) ^ usize::from(!is_source));
+            own_sides.any(|side| sides[side].has_row(positions[side]))
+        };
+        let kept = sift(&Vec::from_iter(0..rows.edges.len() as u32), counts);
+        columns.values_mut().for_each(|column| *column = column.take_rows(&kept.clone().into()));
+        kept.into_iter().map(|row| rows.edges[row as usize]).collect()
     }
 
     /// The numbers of those rows that pass the filter and have both ends in the job's graph.
@@ -231,7 +251,11 @@ impl<'a> Folder<'a> {
             let numbers = numbers.map_err(|error| part.failure(error))?;
             let Measure { text, purpose, .. } = &self.measures[measure];
             let of_type = at(End::Own).0.records[number].numbers;
-            if of_type.has_overflow(&numbers) {
+            let (own, positions) = at(End::Own);
+            let mut terms = numbers.chunks_exact(of_type.words()).zip(*positions);
+            if of_type.has_overflow(&numbers)
+                && terms.any(|(term, &at)| own.has_row(at) && of_type.has_overflow(term))
+            {
                 return Err(part.failure(Quantity::overflow_in(text, *purpose)));
             }
             if *purpose == Purpose::Weight
@@ -239,7 +263,6 @@ impl<'a> Folder<'a> {
             {
                 return Err(Failure::BadWeight(ends.each_ref().map(|(ends, at)| ends.locate(at[row]))));
             }
-            let (own, positions) = at(End::Own);
             own.tallies[measure].lock().add(positions, &numbers);
         }
         Ok(())

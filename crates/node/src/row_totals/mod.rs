@@ -8,7 +8,10 @@
 //! 3. sends each of the far ends its totals.
 //!
 //! So a vertex's record and its totals travel once for each node that has rows of it.
+//!
+//! If all members have timelines, they go [`by_vertex`] instead.
 
+mod by_vertex;
 mod ends;
 mod fold;
 mod sweep;
@@ -18,25 +21,46 @@ use phantom_format::columns::Bitmap;
 use phantom_format::jobs::{Job, Measure};
 use phantom_protocol::Fault;
 
+pub use self::ends::FarEnds;
 use self::fold::Failure;
 use self::sweep::Sweep;
 use crate::measures::Measurement;
 use crate::row_reader::RowReader;
 use crate::shuffle::fault_of;
 
+/// What one job wants aggregated.
+#[derive(Clone, Copy)]
+pub struct Asked<'a> {
+    pub job: &'a Job,
+    pub measures: &'a [Measure],
+    /// For each of this node's shards, the vertices of the job's graph.
+    pub in_graph: &'a [Bitmap],
+    /// Those of them that are its sources, if it has any.
+    pub sources: Option<&'a [Bitmap]>,
+}
+
+impl Asked<'_> {
+    /// The vertices that have a row in the output. Only their totals matter, and only their rows can fail the job.
+    fn rows(&self) -> &[Bitmap] {
+        self.sources.unwrap_or(self.in_graph)
+    }
+}
+
 impl RowReader<'_> {
-    /// Gives each of a job's measures a measurement for each of this node's shards, given the vertices of the job's graph in
-    /// those. Every member must call it, from a driver. A failure's reason is empty if only another member knows it.
+    /// Gives each of a job's measures a measurement for each of this node's shards.
+    /// Every member must call it, from a driver. A failure's reason is empty if only another member knows it.
     pub async fn aggregate(
         &self,
         rounds: &mut Rounds<()>,
-        job: &Job,
-        measures: &[Measure],
-        in_graph: &[Bitmap],
+        asked: Asked<'_>,
     ) -> Result<Vec<Vec<Measurement>>, Fault> {
         let mut measurements = Vec::new();
-        for measures in measures.chunks(Measure::MOST_IN_A_SWEEP) {
-            let swept = self.sweep(rounds, job, measures, in_graph).await?;
+        for measures in asked.measures.chunks(Measure::MOST_IN_A_SWEEP) {
+            let asked = &Asked { measures, ..asked };
+            let swept = match by_vertex::aggregate(self, rounds, asked).await? {
+                Some(measurements) => Ok(measurements),
+                None => self.sweep(rounds, asked).await?,
+            };
             let failed = |reason| vec![vec![Err(reason); self.routes.len()]; measures.len()];
             measurements.extend(swept.unwrap_or_else(failed));
         }
@@ -46,12 +70,10 @@ impl RowReader<'_> {
     async fn sweep(
         &self,
         rounds: &mut Rounds<()>,
-        job: &Job,
-        measures: &[Measure],
-        in_graph: &[Bitmap],
+        asked: &Asked<'_>,
     ) -> Result<Result<Vec<Vec<Measurement>>, String>, Fault> {
         const CANNOT_START: u64 = u64::MAX;
-        let prepared = Sweep::prepare(self, job, measures, in_graph).await?;
+        let prepared = Sweep::prepare(self, asked).await?;
         let own_turns = prepared.as_ref().map(Sweep::turns).unwrap_or_default();
         let count = if prepared.is_ok() { own_turns.len() as u64 } else { CANNOT_START };
         let Greatest(turns) = rounds.reduce(Greatest(count)).await.map_err(fault_of)?;

@@ -6,12 +6,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use phantom_bsp::{Error, Frame, FrameReader, Outbox, Rounds};
 use phantom_filter::Quantity;
-use phantom_format::columns::Bitmap;
 use phantom_format::graph::{ShardId, holder};
-use phantom_format::jobs::{Function, Job, Measure, Measured, Numbers, OverRows, Tallies};
+use phantom_format::jobs::{Function, Measure, Measured, Numbers, OverRows, Tallies};
 use phantom_layout::EdgeOrder;
 use phantom_protocol::Fault;
 
+use super::Asked;
 use super::ends::{Ends, FarEnds, types};
 use super::fold::{Failure, Folder, Part};
 use crate::edge_values::chunks::{self, Chunk, Stored};
@@ -35,9 +35,7 @@ impl<'a> Sweep<'a> {
     /// Evaluates what the measures read at the vertices here.
     pub async fn prepare(
         reader: &'a RowReader<'a>,
-        job: &Job,
-        measures: &'a [Measure],
-        in_graph: &[Bitmap],
+        &Asked { job, measures, in_graph, sources }: &Asked<'a>,
     ) -> Result<Result<Self, String>, Fault> {
         let snapshot = &reader.graph.snapshot;
         let mut records = vec![Vec::new(); in_graph.len()];
@@ -49,6 +47,7 @@ impl<'a> Sweep<'a> {
                 used: job.used.clone(),
                 elsewhere: reader.elsewhere.clone(),
                 sharing: reader.sharing,
+                only: Arc::default(),
             };
             let measured: Result<Vec<_>, _> =
                 measuring.run(reader.node, &reader.routes).await?.into_iter().collect();
@@ -70,8 +69,9 @@ impl<'a> Sweep<'a> {
             }
         }
         let mut shards = BTreeMap::new();
-        for ((route, in_graph), records) in reader.routes.iter().zip(in_graph).zip(records) {
-            shards.insert(route.shard, Ends::new(ShardId(route.shard), in_graph.clone(), records, measures));
+        for (at, (route, records)) in reader.routes.iter().zip(records).enumerate() {
+            let ends = Ends::new(ShardId(route.shard), in_graph[at].clone(), records, measures);
+            shards.insert(route.shard, Ends { sources: sources.map(|it| it[at].clone()), ..ends });
         }
         let order = reader.edge_order().await?;
         let chunks = chunks::list(reader, &order).await?;
@@ -146,10 +146,7 @@ impl<'a> Sweep<'a> {
         let questions = Mutex::new(Vec::new());
         let ask = |&shard: &ShardId, outbox: &Outbox| {
             let far = FarEnds::find(&self.order, shard, self.vertices_of(shard));
-            let gaps =
-                far.indices().scan(0, |last, index| Some((index - std::mem::replace(last, index)) as u32));
-            let frame = Frame::new((self.reader.graph.peers.rank, shard.0));
-            let frame = frame.numbers(Vec::from_iter(gaps).iter().copied());
+            let frame = Frame::new((self.reader.graph.peers.rank, shard.0)).numbers(far.gaps().into_iter());
             asked.lock().insert(shard.0, far);
             outbox.send(self.rank_of(shard), &frame)
         };
@@ -164,9 +161,7 @@ impl<'a> Sweep<'a> {
         let reply = |question: &Vec<u8>, outbox: &Outbox| {
             let mut question = FrameReader::new(question);
             let (rank, shard): (usize, u32) = question.value()?;
-            let mut indices = Vec::new();
-            question.numbers_onto(&mut indices)?;
-            (1..indices.len()).for_each(|at| indices[at] += indices[at - 1]);
+            let indices = FarEnds::read_indices(&mut question)?;
             let ends = self.shards.get(&shard).ok_or_else(Error::malformed)?;
             outbox.send(rank, &Frame::new(shard).encoded(|out| ends.put(&indices, out)))
         };

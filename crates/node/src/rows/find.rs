@@ -1,26 +1,27 @@
 //! The first round of picking rows: the holders of the shards say where the wanted rows are.
 
-use std::collections::{BTreeMap, BinaryHeap};
+use std::collections::BinaryHeap;
 use std::sync::Arc;
 
 use phantom_format::columns::Value;
-use phantom_format::graph::Standing;
+use phantom_format::graph::{Ranking, Standing};
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, PARENT_COLUMN, PickRows, Route, StoredResult};
 use phantom_runtime::memory::Precedence;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
-use crate::columns::{ShardColumns, ShardResult};
+use crate::cache::Key;
+use crate::columns::{ShardColumns, ShardResult, numbers_of};
 use crate::context::Context;
 use crate::holders::{self, HEAD_START, ask_holders};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Search {
     /// Each holder's best so many rows.
-    Top(usize),
+    Top(usize, Ranking),
     Ids(Vec<Id>),
-    /// The vertex with this key. Further steps of the path will follow, so what is decoded for it is kept.
+    /// The vertex with this key.
     Parent(i64),
 }
 
@@ -64,21 +65,18 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
         server,
         Precedence::ForClient,
         |node, FindRows { result, search, routes }, _| async move {
-            let sharing = matches!(search, Search::Parent(_));
             let mut found = BinaryHeap::new();
             for route in &routes {
-                let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing };
+                let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing: true };
                 match &search {
-                    &Search::Top(count) => keep_best(&shard, &result, count, &mut found).await?,
+                    &Search::Top(count, ranking) => {
+                        keep_best(&shard, &result, count, ranking, &mut found).await?
+                    }
                     Search::Ids(ids) => {
                         found.extend(rows_at(&shard, &result, locate(&shard, ids).await?).await?)
                     }
                     &Search::Parent(key) => {
-                        let index = shard.kept_keys().await?.iter().position(|&other| other == key);
-                        found.extend(
-                            rows_at(&shard, &result, Vec::from_iter(index.map(|index| (0, index as u32))))
-                                .await?,
-                        );
+                        found.extend(rows_at(&shard, &result, shard.find_keys(&[key]).await?).await?)
                     }
                 }
             }
@@ -92,47 +90,69 @@ async fn keep_best(
     shard: &ShardColumns<'_>,
     stored: &StoredResult,
     count: usize,
+    ranking: Ranking,
     best: &mut BinaryHeap<Found>,
 ) -> Result<(), Fault> {
     let result = shard.result(stored.output).await?;
+    let standing_of = ranking.standings(&result.columns).map_err(Fault::Input)?;
+    if count == 0 || result.has_row.count() == 0 {
+        return Ok(());
+    }
     let keys = shard.keys().await?;
-    let standing_of = Standing::of_rows(&stored.columns, stored.has_chosen_columns, &result.columns);
-    for (row, index) in result.has_row.iter().enumerate() {
-        let standing = standing_of(row);
-        let key = keys[index];
+    let keys = numbers_of(&keys);
+    let place_of = |row: usize, index: usize| (standing_of(row, keys[index]), keys[index]);
+    let leading = leading_rows(shard, &result, count, ranking, place_of);
+    for &(row, index) in leading.iter().take(count) {
+        let (standing, key) = place_of(row as usize, index as usize);
         if best.len() == count {
             if best.peek().is_none_or(|worst| (worst.standing, worst.key) < (standing, key)) {
-                continue;
+                break;
             }
             best.pop();
         }
-        best.push(Found {
-            standing,
-            key,
-            shard: shard.route.shard,
-            index: index as u32,
-            asked_as: 0,
-            parent: None,
-        });
+        best.push(Found { standing, key, shard: shard.route.shard, index, asked_as: 0, parent: None });
     }
     Ok(())
 }
 
-/// Those of the ids that are in this shard, as their positions in the list and their indices.
-pub async fn locate(shard: &ShardColumns<'_>, ids: &[Id]) -> Result<Vec<(usize, u32)>, Fault> {
-    let mut texts = Vec::new();
-    let mut positions = BTreeMap::new();
-    for (position, id) in ids.iter().enumerate() {
-        match id {
-            Id::Text(text) => texts.push(text.clone()),
-            &Id::Int(key) => _ = positions.insert(key, position),
+/// A shard's best rows in order, each with its vertex's index. They are at least so many, unless they are all.
+fn leading_rows(
+    shard: &ShardColumns<'_>,
+    result: &ShardResult,
+    count: usize,
+    ranking: Ranking,
+    place_of: impl Fn(usize, usize) -> (Standing, i64),
+) -> Arc<Vec<(u32, u32)>> {
+    let key = Key::Leading(shard.route.shard, result.output, ranking);
+    let count = count.min(result.has_row.count());
+    if let Some(leading) = shard.cached::<Vec<_>>(key.clone()).filter(|leading| leading.len() >= count) {
+        return leading;
+    }
+    let mut best = BinaryHeap::new();
+    for (row, index) in result.has_row.iter().enumerate() {
+        let entry = (place_of(row, index), row as u32, index as u32);
+        if best.len() < count {
+            best.push(entry);
+        } else if let Some(mut worst) = best.peek_mut().filter(|worst| entry < **worst) {
+            *worst = entry;
         }
     }
-    if shard.snapshot.text_ids {
-        return shard.locate(&texts).await;
+    let leading = Vec::from_iter(best.into_sorted_vec().into_iter().map(|(_, row, index)| (row, index)));
+    let bytes = size_of_val(&*leading);
+    shard.keep(key, leading, bytes)
+}
+
+/// Those of the ids, which are of the snapshot's kind, that are in this shard, as their positions in the list and their indices.
+pub async fn locate(shard: &ShardColumns<'_>, ids: &[Id]) -> Result<Vec<(usize, u32)>, Fault> {
+    let mut texts = Vec::new();
+    let mut keys = Vec::new();
+    for id in ids {
+        match id {
+            Id::Text(text) => texts.push(text.clone()),
+            &Id::Int(key) => keys.push(key),
+        }
     }
-    let keys = shard.keys().await?.into_iter().zip(0..);
-    Ok(keys.filter_map(|(key, index)| Some((*positions.get(&key)?, index))).collect())
+    if shard.snapshot.text_ids { shard.locate(&texts).await } else { shard.find_keys(&keys).await }
 }
 
 /// The rows of those of the `located` vertices that have one.

@@ -43,8 +43,8 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 /// The rows of the answer, in order.
 async fn choose(node: &Context, request: &PickRows) -> Result<Vec<Found>, Fault> {
     match &request.pick {
-        &Pick::Top(count) => {
-            let mut rows = find(node, request, Search::Top(count)).await?;
+        &Pick::Top(count, ranking) => {
+            let mut rows = find(node, request, Search::Top(count, ranking)).await?;
             rows.sort_unstable();
             rows.truncate(count);
             Ok(rows)

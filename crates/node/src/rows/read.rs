@@ -116,7 +116,7 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
     let gathered_rows = gathered_rows.into();
     let own_route = request.routes.iter().find(|route| route.sources.contains(&node.config.address));
     let route = own_route.unwrap_or(&request.routes[0]);
-    let own_shard = ShardColumns { node, snapshot: &request.result.snapshot, route, sharing: false };
+    let own_shard = ShardColumns { node, snapshot: &request.result.snapshot, route, sharing: true };
     let directory = request.routes.clone().into();
     let mut columns = Vec::new();
     for (number, first) in shards.values().next().ok_or_else(malformed)?.iter().enumerate() {
@@ -142,7 +142,7 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
             let mut bytes = 0;
             let mut allowance = Allowance::OF_PICKED_ROWS;
             for (route, indices) in &shards {
-                let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing: false };
+                let shard = ShardColumns { node: &node, snapshot: &result.snapshot, route, sharing: true };
                 let columns = read_shard(&shard, &result, indices, &mut allowance).await?;
                 bytes += columns.iter().map(|it| it.column.memory()).sum::<usize>();
                 meanings = columns.iter().map(|it| (it.holds_keys, it.precision)).collect();

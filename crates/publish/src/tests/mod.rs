@@ -1,5 +1,6 @@
-//! Publishers are frozen before each of their calls on the storage, while others use the folder. S3 is a bucket in memory.
+//! Publishers are frozen before each of their calls on the storage, while others use the folder. Each cloud is a bucket in memory.
 
+mod claims;
 mod rule;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -139,11 +140,12 @@ fn assert_only(path: &str, act: Act, context: &str) {
     assert_eq!(seen(path), (!act.table().is_empty(), act.table()), "{context}");
 }
 
-/// Runs a test in a fresh folder on a disk, and in a fresh prefix of S3.
-fn on_both(test: impl Fn(&str)) {
+/// Runs a test in a fresh folder on a disk, and in a fresh prefix of each cloud.
+fn in_each_store(test: impl Fn(&str) + Sync) {
     let root = tempfile::tempdir().unwrap();
-    test(&format!("{}/near", root.path().display()));
-    test(&format!("s3://memory/{}/near", root.path().file_name().unwrap().display()));
+    let prefix = |scheme| format!("{scheme}://memory/{}/near", root.path().file_name().unwrap().display());
+    let paths = [format!("{}/near", root.path().display()), prefix("s3"), prefix("gs"), prefix("abfss")];
+    std::thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(|| test(path))));
 }
 
 /// In a folder that has had an `earlier` act, freezes another before each of its calls in turn while the `later` ones run.
@@ -151,7 +153,7 @@ fn on_both(test: impl Fn(&str)) {
 fn freeze_at_each_call(earlier: Act, frozen: Act, later: &'static [Act], check: impl Fn(&str, &str) + Sync) {
     const MORE_THAN_ITS_CALLS: usize = 18;
     let freeze_at = |number: usize| {
-        on_both(|path| {
+        in_each_store(|path| {
             assert_eq!(earlier.run(path), Outcome::Done);
             frozen.stage(path);
             let frozen_before = Arc::new(Mutex::new(None));
@@ -234,7 +236,7 @@ fn a_table_that_stays_gets_back_the_marker_that_another_had_begun_to_remove() {
 #[test]
 fn a_leader_that_is_frozen_once_it_has_proved_itself_changes_nothing() {
     for frozen in [Act::Export(2), Act::ExportFailed] {
-        on_both(|path| {
+        in_each_store(|path| {
             assert_eq!(Act::Download(1).run(path), Outcome::Done);
             frozen.stage(path);
             let publishing = frozen.folder(path).begin_publishing().unwrap().unwrap();
@@ -258,7 +260,7 @@ fn a_download_and_an_export_that_overlap_leave_one_table() {
 
 #[test]
 fn an_export_stages_again_what_a_download_has_removed_since_it_looked() {
-    on_both(|path| {
+    in_each_store(|path| {
         let folder = Act::Export(1).folder(path);
         Act::Export(1).complete(path);
         assert!(folder.prepare().unwrap().is_empty());
@@ -274,7 +276,7 @@ fn an_export_stages_again_what_a_download_has_removed_since_it_looked() {
 fn the_marker_stands_beside_one_whole_table_wherever_its_publisher_is_killed() {
     let acts = [Act::Export(1), Act::Export(2), Act::Download(3), Act::Download(4), Act::ExportFailed];
     for (earlier, later) in acts.into_iter().flat_map(|earlier| acts.map(|later| (earlier, later))) {
-        on_both(|path| {
+        in_each_store(|path| {
             assert_eq!(earlier.run(path), Outcome::Done);
             let own_path = path.to_owned();
             // In S3 the files of one step move at once, so only a sync finds the folder at rest.
@@ -319,7 +321,7 @@ fn each_step_is_durable_before_the_next_and_before_success_is_reported() {
 #[test]
 fn a_table_that_is_set_aside_is_whole_somewhere_throughout() {
     for earlier in [Act::Download(1), Act::Export(1)] {
-        on_both(|path| {
+        in_each_store(|path| {
             let aside = output::aside(path);
             earlier.complete(path);
             assert!(!output::set_aside(path, replacing(&export_label(1, 0))).unwrap());
@@ -375,7 +377,7 @@ fn no_table_is_written_into_another_nor_takes_its_marker() {
         &[("_delta_log/0.json", b"{}")],
     ];
     for files in tables {
-        on_both(|path| {
+        in_each_store(|path| {
             for (name, bytes) in files {
                 put(&format!("{path}/{name}"), bytes);
             }
@@ -388,12 +390,18 @@ fn no_table_is_written_into_another_nor_takes_its_marker() {
             assert_eq!(names(), before);
         });
     }
-    on_both(|path| {
+    in_each_store(|path| {
         put(&format!("{path}/notes/monday.txt"), b"These are no table.");
         assert_eq!(Act::Export(1).run(path), Outcome::Done);
         output::create_parent(path).unwrap_err();
     });
-    on_both(|path| {
+    in_each_store(|path| {
+        put(&format!("{path}/edges.parquet"), &rows);
+        output::create_parent(path).unwrap();
+        put(&format!("{path}/part-0.parquet"), &rows);
+        output::create_parent(path).unwrap_err();
+    });
+    in_each_store(|path| {
         put(&format!("{path}/k=3/result.parquet"), &rows);
         output::create_parent(path).unwrap();
         put(&format!("{path}/day=1/hour=2/part-0.parquet"), &rows);
@@ -415,7 +423,7 @@ fn nothing_is_changed_at_or_below_the_root_of_a_table_that_names_its_files() {
         logs.into_iter().flat_map(|log| ["", "/day=1", "/data/a/b"].map(|it| (log, it)))
     {
         for adopted in [Act::Export(1), Act::Download(1)] {
-            on_both(|root| {
+            in_each_store(|root| {
                 let path = &format!("{root}{below}");
                 adopted.complete(path);
                 Act::Export(2).stage(path);
@@ -506,7 +514,7 @@ fn the_labels_of_earlier_builds_tell_a_joined_table_from_a_plain_one() {
 #[test]
 fn a_command_that_wakes_at_any_step_of_setting_a_table_aside_takes_no_copy_that_another_has_set_aside() {
     let freeze_at = |earlier: Act, number: usize, later: Option<Act>| {
-        on_both(|path| {
+        in_each_store(|path| {
             assert_eq!(earlier.run(path), Outcome::Done);
             let aside = output::aside(path);
             let calls = Arc::new(Mutex::new(0..));
@@ -547,7 +555,7 @@ fn a_want_of_descriptors_is_waited_out_and_a_refusal_is_not() {
 #[test]
 fn the_export_of_a_job_that_has_since_failed_spares_its_own_table() {
     for earlier in [Act::Export(5), Act::Download(5)] {
-        on_both(|path| {
+        in_each_store(|path| {
             earlier.complete(path);
             for (job, left) in [((5, 0), earlier), ((5, 1), Act::ExportFailed)] {
                 let folder = Folder {

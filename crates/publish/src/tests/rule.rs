@@ -77,7 +77,7 @@ fn files(path: &str) -> Vec<(String, Option<Origin>)> {
 #[test]
 fn a_table_goes_only_if_that_was_asked_for_and_never_for_an_earlier_batch_or_a_lesser_shape() {
     let meet = |found: Command, command: Command| {
-        on_both(|path| {
+        in_each_store(|path| {
             found.run(path, true).unwrap();
             let before = files(path);
             let outcome = command.run(path, false);
@@ -114,7 +114,7 @@ fn a_table_goes_only_if_that_was_asked_for_and_never_for_an_earlier_batch_or_a_l
 #[test]
 fn of_two_tables_that_would_lie_in_one_another_only_one_appears_wherever_the_first_is_frozen() {
     let race = |number: usize, below: &str, inner: Shape, is_outer_frozen: bool| {
-        on_both(|path| {
+        in_each_store(|path| {
             let outer = (Command::new(Shape::Joined, 1), path.to_owned());
             let inner = (Command::new(inner, 1), format!("{path}/{below}"));
             let [frozen, rival] = if is_outer_frozen { [outer, inner] } else { [inner, outer] };
@@ -161,7 +161,7 @@ fn a_part_that_an_overtaken_turn_may_yet_copy_is_one_of_its_successors() {
 #[test]
 fn a_users_file_is_not_taken_for_a_draft() {
     for act in [Act::Download(1), Act::Export(1)] {
-        on_both(|path| {
+        in_each_store(|path| {
             put(&format!("{path}/.draft-report"), b"mine");
             act.complete(path);
             assert!(Place::at(path).has(".draft-report").unwrap());
@@ -188,7 +188,7 @@ fn no_destination_may_mark_a_folder_above_it_as_a_table() {
 #[test]
 fn a_command_that_still_waits_does_not_fill_a_folder_that_a_later_failure_has_left_empty() {
     for failed in [1, 3] {
-        on_both(|parent| {
+        in_each_store(|parent| {
             let path = &format!("{parent}/near");
             let waiting = Command::new(Shape::Downloaded, 2);
             let table = replacing(&waiting.label()).table;
@@ -205,7 +205,7 @@ fn a_command_that_still_waits_does_not_fill_a_folder_that_a_later_failure_has_le
 #[test]
 fn a_folder_that_a_failed_export_has_left_empty_takes_no_earlier_table() {
     for shape in [Shape::Downloaded, Shape::Exported] {
-        on_both(|parent| {
+        in_each_store(|parent| {
             let path = &format!("{parent}/near");
             for batch in [2, 3] {
                 Command { has_failed: true, ..Command::new(Shape::Exported, batch) }.run(path, true).unwrap();
@@ -223,7 +223,7 @@ fn a_folder_that_a_failed_export_has_left_empty_takes_no_earlier_table() {
 #[test]
 fn an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure() {
     for (failed, is_being_written) in [(1, false), (3, false), (3, true)] {
-        on_both(|parent| {
+        in_each_store(|parent| {
             let path = &format!("{parent}/near");
             let export = Command::new(Shape::Exported, 2);
             let folder = export.folder(path);
@@ -245,7 +245,7 @@ fn an_export_that_waits_or_is_being_written_hears_of_a_later_downloads_failure()
 #[test]
 fn the_export_of_a_job_that_was_run_again_deletes_no_file_unasked() {
     for (replace, shards) in [(false, SHARDS), (false, SHARDS + 1), (true, SHARDS)] {
-        on_both(|path| {
+        in_each_store(|path| {
             let export = Command { replace, ..Command::new(Shape::Exported, 1) };
             export.run(path, true).unwrap();
             let before = files(path);
@@ -259,7 +259,7 @@ fn the_export_of_a_job_that_was_run_again_deletes_no_file_unasked() {
 #[test]
 fn a_repeated_download_changes_no_file_unasked() {
     for replace in [false, true] {
-        on_both(|path| {
+        in_each_store(|path| {
             let download = Command { replace, ..Command::new(Shape::Downloaded, 1) };
             let sizes =
                 || Vec::from_iter(Place::at(path).entries().unwrap().into_iter().map(|it| (it.name, it.len)));
@@ -279,7 +279,7 @@ fn a_repeated_download_changes_no_file_unasked() {
 #[test]
 fn a_repeated_download_keeps_no_damaged_file() {
     for replace in [false, true] {
-        on_both(|path| {
+        in_each_store(|path| {
             let download = Command { replace, ..Command::new(Shape::Downloaded, 1) };
             download.run(path, true).unwrap();
             let mut damaged = file_of(download.label());
@@ -293,7 +293,7 @@ fn a_repeated_download_keeps_no_damaged_file() {
 
 #[test]
 fn a_turn_that_was_left_behind_makes_a_repeated_export_delete_no_file() {
-    on_both(|path| {
+    in_each_store(|path| {
         let export = Command::new(Shape::Exported, 1);
         export.run(path, true).unwrap();
         let before = files(path);

@@ -1,6 +1,7 @@
-//! A turn in S3. Files appear by being copied out of the turn, as [`uploads`] that its end aborts.
+//! A turn in an object store. Files appear by being copied out of the turn: in S3 as [`uploads`] that its end aborts, and elsewhere
+//! over [`claims`].
 //!
-//! S3 cannot make a removal depend on another object. So each part of an export has a name that no later table has. Two names
+//! No store can make a removal depend on another object. So each part of an export has a name that no later table has. Two names
 //! must recur, the marker's and a download's. Such a file is first replaced with a tombstone, which is copied out of the turn
 //! like anything else and holds the turn's name. It is then removed on condition that it is still that tombstone. For servers
 //! that ignore the condition, requests are also sent only within a [`LEASE`], and a successor waits for a tombstone to go.
@@ -14,18 +15,17 @@
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use phantom_store::s3::{Object, Upload};
-use phantom_store::{Entry, Kind, Mode, Moves, NewFile, Outage, Place};
+use bytes::Bytes;
+use phantom_store::objects::Upload;
+use phantom_store::{Cloud, Mode, NewFile, Outage};
 
-use super::{Fence, ID_DIGITS, LEASE, MARKER, Ready, Source, TURN_PREFIX, Turn, is_turn, uploads};
-use crate::SUCCESS_FILE;
-use crate::contents::{Contents, is_download, is_hash, is_table_name};
+use super::{Fence, LEASE, MARKER, Ready, Source, TOMBSTONE, Turn, claims, object, uploads};
+use crate::contents::Contents;
+use crate::names::{ASIDE_SUFFIX, NAMING_PREFIX, is_download, is_table_name, version_and_turn};
+use crate::{SUCCESS_FILE, traces};
 
-const TOMBSTONE: &str = "old-tombstone";
 /// Removing this from a turn shows whether the server honours conditions.
 const PROBE: &str = "old-probe";
-/// A naming is called `.naming-VERSION-TURN`.
-const NAMING_PREFIX: &str = ".naming-";
 
 /// How long a removal may be on its way. Its sender has given it up after half of that.
 const LONGEST_REMOVAL: Duration = Duration::from_secs(60);
@@ -64,7 +64,7 @@ impl Fence for Copies {
         let buried = contents.visible.iter().filter(|file| is_download(&file.name) && file.origin.is_none());
         let marker = contents.is_marker_buried.then_some(SUCCESS_FILE);
         let buried = Vec::from_iter(buried.map(|file| file.name.as_str()).chain(marker));
-        if buried.is_empty() || honours_conditions(turn)? {
+        if buried.is_empty() || traces::needs_claims(&turn.place) || honours_conditions(turn)? {
             return Ok(false);
         }
         let began_at = Instant::now();
@@ -83,10 +83,11 @@ impl Fence for Copies {
 
     fn prepare(&self, turn: &Turn, source: &Source, name: String, final_name: &str) -> io::Result<Ready> {
         let own = object(&turn.own, &name)?;
+        let is_in_s3 = own.cloud() == Cloud::S3;
         match source {
             Source::Beside(source) => object(&turn.place, source)?.copy(own)?,
             Source::Elsewhere(other, source) => object(other, source)?.copy(own)?,
-            Source::Local(path) if fs::metadata(path)?.len() > LARGEST_COPY => {
+            Source::Local(path) if is_in_s3 && fs::metadata(path)?.len() > LARGEST_COPY => {
                 let upload = object(&turn.place, final_name)?.upload(path)?;
                 upload.upload_id().map(|id| uploads::record(turn, final_name, id)).transpose()?;
                 let upload: Box<dyn NewFile> = Box::new(upload);
@@ -98,20 +99,23 @@ impl Fence for Copies {
     }
 
     fn prepare_removals(&self, turn: &Turn, contents: &Contents) -> io::Result<()> {
-        if contents.has_marker || contents.names().iter().any(|name| is_download(name)) {
+        let must_bury = contents.has_marker || contents.names().iter().any(|name| is_download(name));
+        if must_bury || traces::needs_claims(&turn.place) {
             object(&turn.own, TOMBSTONE)?.create(turn.name().into())?;
         }
         Ok(())
     }
 
     /// A copy that had no answer may yet be made. So it is repeated in this turn, where it would write the same bytes under the same
-    /// name, and not left to another turn, whose table it would join as one file too many.
+    /// name, and not left to another turn, whose table it would join as one file too many. A late claim would
+    /// spoil the file, so that is left for the turn's end to stop.
     fn reveal(&self, turn: &Turn, file: &Ready, name: &str) -> io::Result<()> {
         let mut failed_at = None;
         loop {
             let outcome = try_to_reveal(turn, file, name);
             let is_outage = outcome.as_ref().is_err_and(|error| Outage::behind(error).is_some());
-            let may_repeat = is_outage && matches!(file, Ready::InTurn(_));
+            let may_repeat =
+                is_outage && matches!(file, Ready::InTurn(_)) && !traces::needs_claims(&turn.place);
             if !may_repeat || failed_at.get_or_insert_with(Instant::now).elapsed() >= Outage::PATIENCE {
                 return outcome;
             }
@@ -121,13 +125,13 @@ impl Fence for Copies {
 
     fn remove(&self, turn: &Turn, name: &str) -> io::Result<()> {
         // Tables are what a bucket keeps versions for. While the turn is held, no version is a later publisher's.
-        if !is_table_name(name) && object(&turn.place, name)?.delete_versions(|| turn.check())? {
+        let is_table = is_table_name(name) && !name.ends_with(ASIDE_SUFFIX);
+        if !is_table && object(&turn.place, name)?.delete_versions(|| turn.check())? {
             return Ok(());
         }
         if name == SUCCESS_FILE || is_download(name) {
             renew(turn)?;
-            let fill = |upload: &Upload| upload.put(turn.name().into());
-            uploads::write(turn, "bury", name, fill, |to| object(&turn.own, TOMBSTONE)?.copy_small(to))?;
+            write_small(turn, "bury", name, TOMBSTONE, turn.name().into())?;
             if let Some(tag) = object(&turn.place, name)?.tag()? {
                 // The turn is still held, so the tag is not that of a later file.
                 turn.check()?;
@@ -150,38 +154,33 @@ fn honours_conditions(turn: &Turn) -> io::Result<bool> {
     }
 }
 
-/// Whether a file of this `name` is a naming.
-pub fn is_naming(name: &str) -> bool {
-    version_and_turn(name).is_some()
-}
-
-fn version_and_turn(naming: &str) -> Option<(&str, &str)> {
-    naming
-        .strip_prefix(NAMING_PREFIX)?
-        .split_once('-')
-        .filter(|(version, id)| is_hash(version) && is_hash(id))
-}
-
 fn try_to_reveal(turn: &Turn, file: &Ready, name: &str) -> io::Result<()> {
     renew(turn)?;
     match file {
-        Ready::InTurn(own) if own == MARKER => {
-            let fill = |upload: &Upload| upload.put(Default::default());
-            uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy_small(to))
-        }
+        Ready::InTurn(own) if own == MARKER => write_small(turn, "reveal", name, own, Bytes::new()),
+        Ready::InTurn(own) if traces::needs_claims(&turn.place) => claims::reveal(turn, own, name),
         Ready::InTurn(own) if turn.spoils_uploads => {
             turn.about_to("reveal", name);
             object(&turn.own, own)?.copy(object(&turn.place, name)?)
         }
         Ready::InTurn(own) => {
             let fill = |upload: &Upload| upload.copy(object(&turn.own, own)?);
-            uploads::write(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy(to))
+            uploads::write_or(turn, "reveal", name, fill, |to| object(&turn.own, own)?.copy(to))
         }
         Ready::Uploading(upload) => {
             turn.about_to("reveal", name);
             upload.lock().take().expect("it is revealed once").commit()
         }
     }
+}
+
+/// Makes the object `name` of a few `bytes`, which the turn's file `own` has too.
+fn write_small(turn: &Turn, call: &str, name: &str, own: &str, bytes: Bytes) -> io::Result<()> {
+    if traces::needs_claims(&turn.place) {
+        return claims::write_small(turn, call, name, own, bytes);
+    }
+    let fill = |upload: &Upload| upload.put(bytes);
+    uploads::write_or(turn, call, name, fill, |to| object(&turn.own, own)?.copy_small(to))
 }
 
 /// Checks the turn again unless the last check is within the lease. An answer that comes later than that may have waited for a
@@ -194,16 +193,4 @@ fn renew(turn: &Turn) -> io::Result<()> {
         turn.check()?;
     }
     Ok(())
-}
-
-/// Whether a file is what a publisher left that stopped halfway through removing it.
-pub fn is_tombstone(place: &Place, entry: &Entry) -> io::Result<bool> {
-    let could_be = place.store().moves() == Moves::ByCopy
-        && entry.kind == Kind::File
-        && entry.len == (TURN_PREFIX.len() + ID_DIGITS) as u64;
-    Ok(could_be && str::from_utf8(&place.read(entry, 0..entry.len)?).is_ok_and(is_turn))
-}
-
-fn object(place: &Place, name: &str) -> io::Result<Object> {
-    Object::at(&place.show(name))
 }

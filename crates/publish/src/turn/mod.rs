@@ -8,8 +8,9 @@
 //! A table must not appear inside another either. Each publisher has made its turn before it looks around, so of two such at least
 //! one sees the other. The inner one ends the turns above it, and the outer one is refused by a turn below it.
 //!
-//! The steps are the same everywhere. `renames` takes them on a disk, and `copies` in S3.
+//! The steps are the same everywhere. `renames` takes them on a disk, and `copies` in an object store.
 
+mod claims;
 mod copies;
 mod renames;
 mod trial;
@@ -23,26 +24,29 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use parking_lot::Mutex;
+use phantom_store::objects::Object;
 use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there};
 use serde::{Deserialize, Serialize};
 
-pub use self::copies::{is_naming, is_tombstone};
-use crate::contents::{Contents, is_hash, is_table_name};
+pub use self::claims::prove;
+use crate::contents::Contents;
+use crate::names::{ID_DIGITS, TURN_PREFIX, is_table_name, is_turn};
 use crate::surroundings::{folders_above, names_starting, refuse_table_at};
+use crate::traces::{self, has_ended};
 use crate::{Origin, SUCCESS_FILE, cannot_write};
 
-const TURN_PREFIX: &str = ".publishing-";
-const ID_DIGITS: usize = 16;
 /// A turn holds the new table's files, of which the marker is the last, and on a disk those of the earlier table.
 const NEW_PREFIX: &str = "part-";
 const MARKER: &str = "part-last";
 const OLD_PREFIX: &str = "old-";
 
-/// In S3 a request is sent only so long after the turn was last seen, and whoever ends a turn waits so long.
+/// In an object store a request is sent only so long after the turn was last seen, and whoever ends a turn waits so long.
 const LEASE: Duration = Duration::from_secs(1);
 
 /// How often a publisher tries, if others keep taking over.
 pub const ATTEMPTS: u32 = 10;
+
+const TOMBSTONE: &str = "old-tombstone";
 
 /// How an attempt to publish has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,7 +79,7 @@ pub struct Turn {
     fence: &'static dyn Fence,
     /// When the turn was last seen to be there.
     seen_at: Mutex<Option<Instant>>,
-    /// Whether files are still there that an overtaken publisher in S3 may have meant to remove. The turn is then left
+    /// Whether files are still there that an overtaken publisher in an object store may have meant to remove. The turn is then left
     /// behind, so that the next publisher does not rely on them.
     must_stay: bool,
     /// Whether its server has been seen to spoil a copy that is part of an upload, so that files are copied plainly.
@@ -149,6 +153,7 @@ trait Fence: Sync {
 impl Turn {
     /// Makes a turn at a folder that exists. This disturbs nobody, but any publisher that starts later will end it.
     pub fn open(place: &Place, mode: Mode) -> io::Result<Self> {
+        prove(place)?;
         let mut attempt = 0;
         loop {
             let id = format!("{:0ID_DIGITS$x}", random());
@@ -291,7 +296,7 @@ impl Turn {
             if trial::has_spoilt_prepared(self)? {
                 return self.start_afresh("the server has damaged a copy");
             }
-            self.spoils_uploads = trial::spoils_uploads(self)?;
+            self.spoils_uploads = !traces::needs_claims(&self.place) && trial::spoils_uploads(self)?;
         }
         self.fence.prepare_removals(self, contents)?;
         // Whoever ends the turn from now on finds all that is in it.
@@ -301,8 +306,11 @@ impl Turn {
         let table = BTreeSet::from_iter(change.kept.iter().chain(change.new.iter().map(|(_, name)| name)));
         let mut earlier = contents.names();
         earlier.retain(|name| !table.contains(name));
-        // One file takes the place of another at a stroke, so the marker is true throughout.
-        let is_atomic = table.len() == 1 && earlier.is_empty() && contents.visible.len() == 1;
+        // One file takes the place of another at a stroke, so the marker is true throughout, unless a claim comes between them.
+        let is_atomic = table.len() == 1
+            && earlier.is_empty()
+            && contents.visible.len() == 1
+            && (ready.is_empty() || !traces::needs_claims(&self.place));
         if contents.has_marker && !is_atomic {
             self.fence.remove(self, SUCCESS_FILE)?;
             // The syncs keep these steps in order through a power cut.
@@ -414,15 +422,6 @@ impl Drop for Turn {
     }
 }
 
-pub(super) fn is_turn(name: &str) -> bool {
-    name.strip_prefix(TURN_PREFIX).is_some_and(is_hash)
-}
-
-/// Whether the turn called `name` is gone, though it is listed. Some servers of S3 go on listing a prefix that holds nothing.
-pub(super) fn has_ended(place: &Place, name: &str) -> io::Result<bool> {
-    Ok(place.store().moves() == Moves::ByCopy && place.child(name)?.entries()?.is_empty())
-}
-
 /// Removes the turn called `name`, beginning with its marker. Its publisher may still be moving files in.
 fn end(place: &Place, name: &str) -> io::Result<()> {
     let Some(turn) = if_there(place.child(name))? else { return Ok(()) };
@@ -435,9 +434,11 @@ fn end(place: &Place, name: &str) -> io::Result<()> {
         turn.erase(MARKER)?;
         let mut files = turn.entries()?;
         files.retain(|entry| is_of_a_turn(&entry.name));
+        let copies = Vec::from_iter(files.extract_if(.., |entry| claims::is_record(entry)));
         turn.for_each(&files, |entry| {
             uploads::abort(place, &turn, entry).and_then(|()| turn.erase(&entry.name))
         })?;
+        claims::outwait(&turn, &copies)?;
         attempt += 1;
         match if_there(place.store().remove_folder(&place.reach(name))) {
             Err(error) if error.kind() == ErrorKind::DirectoryNotEmpty && attempt < ATTEMPTS => {
@@ -450,4 +451,8 @@ fn end(place: &Place, name: &str) -> io::Result<()> {
 
 fn random() -> u64 {
     RandomState::new().hash_one((SystemTime::now(), std::process::id()))
+}
+
+fn object(place: &Place, name: &str) -> io::Result<Object> {
+    Object::at(&place.show(name))
 }

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use phantom_store::s3::{Object, Upload};
+use phantom_store::objects::{Object, Upload};
 use phantom_store::{Outage, if_there};
 
 use super::{MARKER, NEW_PREFIX, OLD_PREFIX, Turn, uploads};

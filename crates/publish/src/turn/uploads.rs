@@ -1,10 +1,10 @@
-//! Writes to S3 that cannot take effect once their turn has been ended, however late the server gets to them.
+//! Writes to a bucket that cannot take effect once their turn has been ended, however late the server gets to them.
 //!
 //! Each is an [`Upload`], whose id is recorded in the turn before it is completed. Whoever ends the turn aborts it.
 
 use std::io;
 
-use phantom_store::s3::{Object, Part, Upload};
+use phantom_store::objects::{Object, Part, Upload};
 use phantom_store::{Entry, Moves, Outage, Place, if_there};
 
 use super::{OLD_PREFIX, Turn, random};
@@ -14,15 +14,11 @@ const RECORD_INFIX: &str = "upload-";
 const LONGEST_RECORD: u64 = 4096;
 
 /// Makes the object `name` in the turn's folder, of the part that `fill` gives. Tests know this step as `call`.
-///
-/// If the server refuses any of that, as one does that has no such uploads, the object is written `plainly`. That must fail if the
-/// turn has gone.
 pub fn write(
     turn: &Turn,
     call: &str,
     name: &str,
     fill: impl FnOnce(&Upload) -> io::Result<Part>,
-    plainly: impl FnOnce(Object) -> io::Result<()>,
 ) -> io::Result<()> {
     let object = Object::at(&turn.place.show(name))?;
     let complete = |upload: Upload| {
@@ -37,8 +33,22 @@ pub fn write(
         Ok(())
     };
     let by_upload = |upload: Upload| complete(upload.clone()).inspect_err(|_: &io::Error| upload.abandon());
-    match Upload::begin(object.clone()).and_then(by_upload) {
-        Err(refusal) if Outage::behind(&refusal).is_none() => turn.check().and_then(|()| plainly(object)),
+    Upload::begin(object).and_then(by_upload)
+}
+
+/// As [`write`]. If the server refuses any of that, as one does that has no such uploads, the object is written `plainly`. That must
+/// fail if the turn has gone.
+pub fn write_or(
+    turn: &Turn,
+    call: &str,
+    name: &str,
+    fill: impl FnOnce(&Upload) -> io::Result<Part>,
+    plainly: impl FnOnce(Object) -> io::Result<()>,
+) -> io::Result<()> {
+    match write(turn, call, name, fill) {
+        Err(refusal) if Outage::behind(&refusal).is_none() => {
+            turn.check().and_then(|()| plainly(Object::at(&turn.place.show(name))?))
+        }
         outcome => outcome,
     }
 }

@@ -152,6 +152,16 @@ pub fn has_to_spare(bytes: usize) -> bool {
         .is_none_or(|budget| count::allocated() + budget.overhead + bytes as u64 <= budget.limit / 8 * 7)
 }
 
+/// As [`has_to_spare`], for work that may be stopped at the limit. It does not allow for all of the program's code, most of which is
+/// never resident, and so does not depend on how large the program is.
+pub fn is_likely_to_spare(bytes: usize) -> bool {
+    const CODE_IN_USE: u64 = 64 << 20;
+    let unused_code = code::size().saturating_sub(CODE_IN_USE);
+    BUDGET.get().is_none_or(|budget| {
+        count::allocated() + budget.overhead - unused_code + bytes as u64 <= budget.limit / 8 * 7
+    })
+}
+
 /// Says whether `bytes` more fit under the limit, after shedding the caches if that is what it takes.
 pub fn check(bytes: usize) -> Result<(), OutOfMemory> {
     reserve(bytes).map(drop)

@@ -42,7 +42,7 @@ pub(super) fn ask_for_huge_pages(pointer: *mut u8) {
 }
 
 pub(crate) fn trim() {
-    #[cfg(target_env = "gnu")]
+    #[cfg(all(target_env = "gnu", not(miri)))]
     // SAFETY: the call takes no pointer, locks each arena, and touches only memory that is free.
     unsafe {
         libc::malloc_trim(0);

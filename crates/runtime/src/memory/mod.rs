@@ -5,7 +5,7 @@
 //! - `budget` holds the limit. The count says when to look, and the kernel's figure decides, because memory that was
 //!   allocated and never touched is not resident, and memory that was freed may still be.
 //! - `stop` ends the work that overdrew. An allocator cannot refuse without aborting the process, so work is stopped
-//!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver.
+//!   at the next *safe point*: a new [`Pages`], the start of a parallel task, or a poll of its driver. Its threads share a `signal`.
 //! - `spare` lists the work that was promised no memory, which is stopped before any that was. Next goes the work whose
 //!   `account` is furthest beyond its promise.
 //! - `freed` holds the pages of large arrays until new ones want them, while there is room to spare.
@@ -22,12 +22,14 @@ mod count;
 pub(crate) mod freed;
 mod heap;
 mod pages;
+pub(crate) mod signal;
 pub(crate) mod spare;
 pub(crate) mod stop;
 
 pub use allocator::CountingAllocator;
 pub use budget::{
-    OutOfMemory, Reservation, Usage, check, has_to_spare, on_pressure, room_or_refusal, set_limit, usage,
+    OutOfMemory, Reservation, Usage, check, has_to_spare, is_likely_to_spare, on_pressure, room_or_refusal,
+    set_limit, usage,
 };
 pub(crate) use budget::{shed_if_short, trim_if_worthwhile};
 pub use code::map_code_sparingly;

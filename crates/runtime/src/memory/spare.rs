@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 
 use super::budget::{self, OutOfMemory, Reservation};
-use super::stop::{self, Signal, StopSignal};
+use super::signal::{self, Signal, StopSignal};
 
 /// Stopped work may need a lock that a waiting thread holds before it can free its memory. So the wait has an end.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -58,7 +58,7 @@ pub(crate) fn admit(signal: &StopSignal, precedence: Precedence) -> Result<(), O
 
 /// Has this thread's work give way to other work at the limit, whenever it holds more than so many bytes.
 pub fn hold_to_promise(bytes: u64) {
-    let Some(signal) = stop::signal() else { return };
+    let Some(signal) = signal::signal() else { return };
     let mut spare = SPARE.lock();
     spare.promises.retain(|(work, _)| work.strong_count() > 0);
     spare.promises.push((Arc::downgrade(&signal), bytes));

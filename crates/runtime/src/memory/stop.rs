@@ -6,28 +6,13 @@
 //!
 //! The same signal shows the work whether anybody still waits for it.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use parking_lot::Mutex;
-use tokio::sync::watch;
-
-use super::account::{self, Account};
 use super::budget::{self, OutOfMemory, Reservation};
-use super::spare;
-
-/// Tells whoever started some work that it is being stopped. All the threads that do the work share one.
-pub type StopSignal = Arc<Signal>;
-
-/// Every driver of some work holds its signal until it has freed all else.
-#[derive(Default)]
-pub struct Signal {
-    pub stop: watch::Sender<Option<OutOfMemory>>,
-    pub(super) account: Account,
-    kept: Mutex<Vec<Box<dyn Send>>>,
-}
+use super::signal::{SIGNAL, StopSignal, signal};
+use super::{account, spare};
 
 /// How long abandoned work may take to finish the task that it is in, so that a later attempt can go on from there.
 const GRACE: Duration = Duration::from_secs(2);
@@ -35,12 +20,6 @@ const GRACE: Duration = Duration::from_secs(2);
 thread_local! {
     /// When this thread first found that its present work is abandoned.
     static ABANDONED_AT: Cell<Option<Instant>> = const { Cell::new(None) };
-    static SIGNAL: RefCell<Option<StopSignal>> = const { RefCell::new(None) };
-}
-
-/// The signal of the work that this thread is doing, if that work may be stopped.
-pub fn signal() -> Option<StopSignal> {
-    SIGNAL.with_borrow(Clone::clone)
 }
 
 /// Drops `token` once this thread's work has freed all its memory. The drivers that the work has started may do so

@@ -46,8 +46,8 @@ impl MountTable {
 
     /// The bucket or the innermost mount that holds a path as it is spelled. Without a list of mounts, that is the path.
     pub fn mount_of(&self, path: &str) -> String {
-        match path.strip_prefix("s3://") {
-            Some(rest) => format!("s3://{}", rest.split('/').next().unwrap_or(rest)),
+        match path.split_once("://").filter(|(scheme, _)| !scheme.contains('/')) {
+            Some((scheme, rest)) => format!("{scheme}://{}", rest.split('/').next().unwrap_or(rest)),
             None => {
                 self.innermost(Path::new(path)).map_or(path.into(), |(point, _)| point.display().to_string())
             }

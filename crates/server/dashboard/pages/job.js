@@ -1,5 +1,6 @@
 // One job: what it asked, why it waits or failed, what it found, and what its pass cost.
 
+import { addressesFor } from "../accounts.js";
 import { count, moment, percent, setting, shortened, time } from "../format.js";
 import { cancelButton, runSeconds, stateOf } from "../parts/jobs.js";
 import { pass } from "../parts/pass.js";
@@ -7,6 +8,7 @@ import { result } from "../parts/result.js";
 import { button, card, dot, empty, facts, failure, h, pending } from "../view.js";
 
 const MOST_SOURCES = 8;
+const MOST_LINKED_SOURCES = 100;
 const LONGEST_PARAMETER = 5000;
 /** The fields of a job's `spec` that its title shows. */
 const IN_TITLE = ["name", "user"];
@@ -31,7 +33,7 @@ export function jobPage(session) {
       h(".actions", {}, cancelButton(session, job), job.ended_at && state !== "done" && button("Run again", rerun))),
     h(".columns", {},
       h("div", {}, state === "done" ? result(session, job) : outcome(job, state)),
-      h("div", {}, question(job, report), times(job, known.at), report?.timeline.length > 0 && pass(job, report))),
+      h("div", {}, question(job, report, addressesFor(job, known)), times(job, known.at), report?.timeline.length > 0 && pass(job, report))),
   ];
 }
 
@@ -49,10 +51,12 @@ function outcome(job, state) {
     pending("Its rows appear here when it is done"));
 }
 
-function question(job, report) {
-  const parameter = ([name, value]) => [name, h("code", {}, shortened(setting(value), LONGEST_PARAMETER))];
+function question(job, report, address) {
+  const links = (ids) => ids.map((id, at) => [at > 0 && ", ", h("a.id", { href: address(id) }, `${id}`)]);
+  const areLinked = (name, value) => name === "sources" && Array.isArray(value) && value.length <= MOST_LINKED_SOURCES && !value.some((it) => it instanceof Object);
+  const parameter = ([name, value]) => [name, h("code", {}, areLinked(name, value) ? links(value) : shortened(setting(value), LONGEST_PARAMETER))];
   const some = (title, ids = []) =>
-    ids.length > 0 && [title, ids.slice(0, MOST_SOURCES).join(", ") + (ids.length > MOST_SOURCES ? ` and ${count(ids.length - MOST_SOURCES)} more` : "")];
+    ids.length > 0 && [title, [links(ids.slice(0, MOST_SOURCES)), ids.length > MOST_SOURCES && ` and ${count(ids.length - MOST_SOURCES)} more`]];
   const given = Object.entries({ algorithm: job.algorithm, ...job.spec }).filter(([name, value]) => value !== null && !IN_TITLE.includes(name));
   return card("question", "Question", null, facts([
     ...given.map(parameter),

@@ -9,8 +9,8 @@ const MOST_LINKED_BATCHES = 12;
 
 export function snapshotsPage(session) {
   const { graphs, batches, loads, failedLoads } = session.known;
-  const failed = ({ user, age_seconds, error }) =>
-    h("li", {}, dot("failed", error), h("span.quiet", {}, ` ${age_seconds < 120 ? "Just now" : `${time(age_seconds)} ago`}, by ${user ?? "the operator"}`));
+  const failed = ({ name, user, age_seconds, error }) =>
+    h("li", {}, dot("failed", name && [h("strong", {}, name), ": "], error), h("span.quiet", {}, ` ${age_seconds < 120 ? "Just now" : `${time(age_seconds)} ago`}, by ${user ?? "the operator"}`));
   return [
     h(".title", {}, h("h1", {}, "Snapshots")),
     runningLoads(session),
@@ -29,7 +29,7 @@ function snapshot(graph, batches) {
   const { files, generated, versions } = graph.source ?? {};
   const given = Object.entries({ ...files, ...generated, versions }).filter(([, value]) => value && setting(value));
   const link = ({ id }) => h("a", { href: `#batch=${id}` }, `${id}`);
-  return card(`snapshot-${name}`, name,
+  return card(user ? `snapshot-${name}/${user}` : `snapshot-${name}`, name,
     [h("span.quiet", {}, `loaded by ${user ?? "the operator"}${loaded_at ? ` on ${moment(loaded_at)}` : ""}`), lost ? dot("down", "cannot be read") : dot("up", "ready")],
     h(".numbers", {},
       number("Vertices", count(graph.vertices)),

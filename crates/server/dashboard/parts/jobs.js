@@ -1,11 +1,13 @@
 // A list of jobs, with its filters.
 
+import { accountAddress } from "../accounts.js";
 import { STATES } from "../batches.js";
-import { count, percent, plural, time } from "../format.js";
+import { count, percent, plural, shortened, time } from "../format.js";
 import { button, card, choices, dot, empty, failure, h, pending, table } from "../view.js";
 
 /** How many rows a long list has at first, and gains with each click. */
 const ROWS_AT_ONCE = 200;
+const LONGEST_ID = 24;
 
 const isOpen = (job) => job.state === "queued" || job.state === "running";
 
@@ -27,8 +29,8 @@ export function searchBox(session, hint) {
 
 /** A table of the first of many `items`, and a button for more. */
 export function longTable(session, name, columns, items, row) {
-  const { most = ROWS_AT_ONCE } = session.visit;
-  const showMore = () => session.choose({ most: most + ROWS_AT_ONCE });
+  const { [`rows of ${name}`]: most = ROWS_AT_ONCE } = session.visit;
+  const showMore = () => session.choose({ [`rows of ${name}`]: most + ROWS_AT_ONCE });
   return [
     table(name, columns, items.slice(0, most).map(row)),
     items.length > most && h("p", { "data-key": "more" }, button(`Show more of the other ${count(items.length - most)}`, showMore)),
@@ -48,14 +50,28 @@ export function jobList(session, { value: jobs, error }, ...below) {
   const ordered = (it) => (byState.get(it) ?? []).toSorted((a, b) => (isOpen(a) ? 0 : b.batch - a.batch) || a.id - b.id);
   const shown = (state === "all" ? STATES : [state]).flatMap(ordered);
   const columns = ["Job", ["User", "wide"], ["Algorithm", "wide"], "State", ["Progress", "wide"], h("span.unseen", {}, "Action")];
+  const typed = session.visit.route.get("search")?.trim();
+  // Until the jobs have come, nobody knows whether the text means one of them.
+  const account = typed && (jobs || error) && session.known.graphs.length > 0 && accountAddress(typed);
+  const submit = () => session.choose({ entered: typed });
+  if (account && session.visit.entered === typed) {
+    session.visit.entered = null;
+    // Enter is for an account, unless the text is rather a part of some job's name.
+    if (shown.length === 0 || /^-?\d+$/.test(typed)) location.assign(account);
+  }
   const content = () => {
     if (!jobs) return !error && pending("Fetching the jobs");
     if (jobs.length === 0) return empty("No jobs yet", "Queue some with ", h("code", {}, "phantom submit SNAPSHOT jobs.jsonl"), ", or from Python.");
-    if (shown.length === 0) return empty("No job matches", "A search looks at ids, names, users and algorithms.");
+    if (shown.length === 0) return empty("No job matches", "A search looks at their ids, names, users and algorithms.");
     return longTable(session, "Jobs", columns, shown, (job) => row(session, job));
   };
-  const filters = [choices("State", [["all", "all"], ...offered], state, (state) => session.chooseInAddress({ state })), searchBox(session, "Search by id, name or user")];
-  return card("jobs", "Jobs", filters, error && !session.problem && failure(error), content(), below);
+  const filters = [
+    choices("State", [["all", "all"], ...offered], state, (state) => session.chooseInAddress({ state })),
+    h("form.search", { on: { submit } }, searchBox(session, "Search for a job or an account")),
+  ];
+  const [selector, label] = shown.length === 0 ? ["a.button.primary", `Open the account ${shortened(typed ?? "", LONGEST_ID)}`] : ["a.button", "Open it as an account"];
+  const toAccount = account && h(".found", { "data-key": "account" }, h(selector, { href: account }, label));
+  return card("jobs", "Jobs", filters, error && !session.problem && failure(error), content(), toAccount, below);
 }
 
 function row(session, job) {

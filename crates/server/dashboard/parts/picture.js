@@ -4,27 +4,36 @@ import { distinguished, plural, readable, shortened } from "../format.js";
 import { svg } from "../view.js";
 
 /** In the picture's units, which are about pixels: half the width and the height of a vertex, and the distance between rows. */
-const [HALF_WIDTH, HALF_HEIGHT, ROW] = [52, 14, 112];
-const LONGEST_ID = 11;
+export const [HALF_WIDTH, HALF_HEIGHT] = [52, 14];
+const ROW = 112;
+export const LONGEST_ID = 11;
 const LONGEST_LABEL = 20;
 
-export function picture(steps, chosen, isRing, isCut, direction) {
+export const isNarrow = () => matchMedia("(max-width: 700px)").matches;
+
+/** It is as large on a thick line as on a thin one, and its tip is so far `beyond` the line's end. */
+export const arrowHead = (beyond = 1) =>
+  svg("marker", { id: "head", viewBox: "0 0 10 10", refX: 10 - beyond, refY: 5, markerUnits: "userSpaceOnUse", markerWidth: 10, markerHeight: 10, orient: "auto-start-reverse" },
+    svg("path", { d: "M0 0 10 5 0 10z" }));
+
+/** A vertex under a short `name`, with some more `classes`. It is a link if it has an address. */
+export const vertexAt = ({ x, y }, id, name, classes, href) =>
+  svg(`${href ? "a" : "g"}.vertex${classes}`, { href, transform: `translate(${x} ${y})` },
+    svg("title", {}, `${id}`),
+    svg("rect", { x: -HALF_WIDTH, y: -HALF_HEIGHT, width: 2 * HALF_WIDTH, height: 2 * HALF_HEIGHT, rx: HALF_HEIGHT }),
+    svg("text", {}, name));
+
+/** `address` gives that of each vertex's page. */
+export function picture(steps, chosen, isRing, isCut, direction, address) {
   const ids = [steps[0].from, ...steps.map((step) => step.to)].slice(0, isRing ? -1 : undefined);
-  const isNarrow = matchMedia("(max-width: 700px)").matches;
-  const width = isNarrow ? 350 : 760;
-  const { height, places } = isRing ? (isNarrow ? inTwoColumns : inEllipse)(ids.length, width) : inRows(ids.length, width, isNarrow ? 2 : 4);
+  const width = isNarrow() ? 350 : 760;
+  const { height, places } = isRing ? (isNarrow() ? inTwoColumns : inEllipse)(ids.length, width) : inRows(ids.length, width, isNarrow() ? 2 : 4);
   const names = distinguished(ids.map(String), LONGEST_ID);
-  const vertex = (id, i) =>
-    svg(`g.vertex${i === 0 && !isCut ? ".source" : ""}${`${id}` === chosen ? ".chosen" : ""}`, { transform: `translate(${places[i].x} ${places[i].y})` },
-      svg("title", {}, `${id}`),
-      svg("rect", { x: -HALF_WIDTH, y: -HALF_HEIGHT, width: 2 * HALF_WIDTH, height: 2 * HALF_HEIGHT, rx: HALF_HEIGHT }),
-      svg("text", {}, names[i]));
+  const vertex = (id, i) => vertexAt(places[i], id, names[i], `${i === 0 && !isCut ? ".source" : ""}${`${id}` === chosen ? ".chosen" : ""}`, address(id));
   // The two steps of the shortest ring would lie on each other.
   const bend = isRing && ids.length === 2 ? 80 : 0;
-  const head = svg("marker", { id: "head", viewBox: "0 0 10 10", refX: 9, refY: 5, markerWidth: 6, markerHeight: 6, orient: "auto-start-reverse" },
-    svg("path", { d: "M0 0 10 5 0 10z" }));
-  return svg("svg.picture", { viewBox: `0 0 ${width} ${height}`, role: "img", "aria-label": `A ${isRing ? "ring" : "path"} through ${ids.join(", ")}` },
-    head,
+  return svg("svg.picture", { viewBox: `0 0 ${width} ${height}`, role: "group", "aria-label": `A ${isRing ? "ring" : "path"} through ${ids.join(", ")}` },
+    arrowHead(),
     steps.map((step, i) => arrow(step, places[i], places[(i + 1) % ids.length], bend, direction)),
     ids.map(vertex));
 }

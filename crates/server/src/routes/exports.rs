@@ -7,11 +7,12 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::graphs::check_absolute;
-use super::{Reply, Shared, Wait, check_name};
+use super::{Reply, Shared, check_name};
 use crate::access::Caller;
 use crate::body::Parsed;
 use crate::command::Once;
 use crate::paths::Halt;
+use crate::wait::Wait;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]

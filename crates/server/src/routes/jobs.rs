@@ -14,7 +14,7 @@ use serde::Deserialize;
 use serde_json::Value;
 use utoipa::IntoParams;
 
-use super::{Reply, Shared, Wait};
+use super::{Reply, Shared};
 use crate::Server;
 use crate::access::Caller;
 use crate::blobs::Reader;
@@ -22,6 +22,7 @@ use crate::body::Parsed;
 use crate::command::Once;
 use crate::failure::Failure;
 use crate::trace::Tracer;
+use crate::wait::Wait;
 
 /// The job in the path, once it is known to be the caller's. Routes have no other way to name one.
 pub struct Owned(pub(super) JobStatus);
@@ -205,7 +206,7 @@ pub async fn rows(
     Ok(Json(body.memory.spend_on(async move { service.rows(job.id, request).await }).await?))
 }
 
-/// The path to a vertex, or a shortest cycle from it, with the stored rows of each step.
+/// The path to a vertex, or the cycle that gave it its row, with the stored rows of each step.
 ///
 /// Repeat the request, with the same key, until its state is `done`.
 #[utoipa::path(post, path = "/v1/jobs/{id}/trace", params(("id" = JobId, Path), Wait), request_body = TraceRequest,

@@ -1,10 +1,10 @@
 //! Loads that have not ended, or have ended badly. A user sees and cancels only their own.
 
-use axum::extract::{Path, State};
+use axum::extract::{Path, Query, State};
 use axum::{Extension, Json};
 use phantom_api::{FailedLoad, LoadStatus};
 
-use super::{Reply, Shared};
+use super::{Reply, Shared, Whose};
 use crate::access::Caller;
 use crate::command::Once;
 
@@ -24,11 +24,12 @@ pub async fn failed_loads(State(server): Shared, caller: Extension<Caller>) -> R
 }
 
 /// Cancels the load of a snapshot, and leaves nothing of it behind.
-#[utoipa::path(post, path = "/v1/loads/{name}/cancel", params(("name" = String, Path), Once), responses((status = OK)))]
+#[utoipa::path(post, path = "/v1/loads/{name}/cancel", params(("name" = String, Path), Whose, Once), responses((status = OK)))]
 pub async fn cancel_load(
     Once(service): Once,
     caller: Extension<Caller>,
     Path(name): Path<String>,
+    Query(whose): Query<Whose>,
 ) -> Reply<()> {
-    Ok(Json(service.cancel_load(&name, caller.user()).await?))
+    Ok(Json(service.cancel_load(whose.mention(&name), caller.user()).await?))
 }

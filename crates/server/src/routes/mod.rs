@@ -12,12 +12,12 @@ mod loads;
 mod quotas;
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use axum::body::Bytes;
-use axum::extract::{MatchedPath, Query, Request, State};
+use axum::extract::{MatchedPath, Request, State};
+use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
-use axum::http::{StatusCode, Uri};
 use axum::middleware::{Next, from_fn, from_fn_with_state, map_response};
 use axum::response::Response;
 use axum::routing::get;
@@ -34,10 +34,10 @@ use utoipa::{IntoParams, OpenApi};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::access::Authenticated;
+use crate::access::{self, Authenticated};
 use crate::bound::{Bound, KIB, MIB, Routes};
 use crate::failure::{self, Failure};
-use crate::{Server, access, dashboard, limits};
+use crate::{Server, dashboard, limits};
 
 type Shared = State<Arc<Server>>;
 type Reply<T> = Result<Json<T>, Failure>;
@@ -96,6 +96,16 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
             routes!(graphs::edges),
             Bound { answer: Some(6 * MAX_ROWS_BYTES), asks_nodes: true, ..parsed_job }
                 .taking(MAX_ROWS_REQUEST_BYTES),
+        )
+        .with(
+            routes!(graphs::vertex),
+            // A row has the names of its job and of its columns, which were in the batch, and up to 32 kinds and numbers.
+            Bound {
+                answer: Some(6 * MAX_ROWS_BYTES + MAX_BATCH_BYTES + MAX_BATCH_JOBS * 4 * KIB),
+                asks_nodes: true,
+                ..parsed_job
+            }
+            .taking(MAX_ROWS_REQUEST_BYTES),
         )
         .with(
             routes!(jobs::trace),
@@ -192,18 +202,14 @@ pub fn openapi() -> openapi::OpenApi {
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub(crate) struct Wait {
-    /// How many seconds to wait at most, up to 60. By default the answer comes at once.
-    wait: Option<u32>,
+pub(crate) struct Whose {
+    /// The user who loaded it, or `.operator`, if its name alone means another.
+    loaded_by: Option<String>,
 }
 
-impl Wait {
-    pub fn is_asked_by(uri: &Uri) -> bool {
-        Query::<Self>::try_from_uri(uri).is_ok_and(|wait| !wait.duration().is_zero())
-    }
-
-    fn duration(&self) -> Duration {
-        Duration::from_secs(self.wait.unwrap_or(0).min(60).into())
+impl Whose {
+    fn mention<'a>(&'a self, name: &'a str) -> phantom_api::Mention<'a> {
+        phantom_api::Mention { name, loaded_by: self.loaded_by.as_deref() }
     }
 }
 

@@ -126,7 +126,7 @@ impl<'a> Tracer<'a> {
             conditions.push(format!("{column} {time}"));
         }
         let request = EdgesRequest {
-            loaded_by: graph.user.clone(),
+            loaded_by: Some(graph.loaded_by()),
             among: Some(vec![from.clone(), to.clone()]),
             edge_where: (!conditions.is_empty()).then(|| conditions.join(" AND ")),
             limit: Some(u64::MAX),

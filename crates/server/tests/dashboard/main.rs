@@ -144,7 +144,9 @@ async fn the_timeline_draws_every_pass_to_scale_and_points_out_the_tail() {
 #[tokio::test]
 async fn an_id_that_a_double_cannot_hold_is_shown_exactly() {
     let page = open(Arc::new(Night::new()), "/#token=right&job=119").await;
-    assert!(page.contains(&night::EXTREME_IDS.map(|id| id.to_string()).join(", ")));
+    for id in night::EXTREME_IDS {
+        assert_shows(&page, &[&format!("#account={id}&"), &format!(">{id}</a>")], &[]);
+    }
 }
 
 #[tokio::test]

@@ -293,7 +293,7 @@ impl Service for Night {
         Ok(self.loads.clone())
     }
 
-    async fn cancel_load(&self, _: &str, _: Option<&str>) -> Result<()> {
+    async fn cancel_load(&self, _: Mention<'_>, _: Option<&str>) -> Result<()> {
         unused()
     }
 
@@ -301,7 +301,7 @@ impl Service for Night {
         Ok(self.graphs.clone())
     }
 
-    async fn remove_graph(&self, _: &str, _: Option<&str>) -> Result<()> {
+    async fn remove_graph(&self, _: Mention<'_>, _: Option<&str>) -> Result<()> {
         unused()
     }
 
@@ -347,6 +347,15 @@ impl Service for Night {
         let ids = column("id", "integer", EXTREME_IDS.map(Into::into).into());
         let labels = column("label", "text", vec![HOSTILE_NAME.into(), "b".into(), ().into()]);
         Ok(Rows { columns: vec![ids, labels], rest_of_path: None })
+    }
+
+    async fn vertex(
+        &self,
+        _: &str,
+        _: phantom_api::VertexRequest,
+        _: Option<&str>,
+    ) -> Result<phantom_api::Vertex> {
+        unused()
     }
 
     async fn edges(

@@ -105,7 +105,12 @@ async fn a_running_load_is_shown_and_nothing_is_called_finished() {
         waiting,
         submitted_at: NOW,
     });
-    night.failed_loads.push(FailedLoad { user: None, age_seconds: 600, error: HOSTILE_NAME.into() });
+    night.failed_loads.push(FailedLoad {
+        name: Some(HOSTILE_NAME.into()),
+        user: None,
+        age_seconds: 600,
+        error: HOSTILE_NAME.into(),
+    });
     let night = Arc::new(night);
     let page = drive(night.clone(), "token=right", "").await;
     assert_shows(&page, &["Loading", "42%", "a mount hangs"], &["Finished", "Nothing has failed", INJECTED]);
@@ -228,7 +233,7 @@ async fn a_link_opens_a_job_with_its_parameters_and_top_rows() {
     night.jobs_mut()[5].spec = serde_json::from_value(spec).unwrap();
     let page = drive(night, "token=right&job=5", "").await;
     let parameters = [format!("<code>{ESCAPED_NAME}</code>"), format!("<code>{}</code>", u64::MAX)];
-    let cells = [format!(">{}</td>", EXTREME_IDS[0]), format!(">{ESCAPED_NAME}</td>")];
+    let cells = [format!(">{}</a></td>", EXTREME_IDS[0]), format!(">{ESCAPED_NAME}</td>")];
     assert_shows(
         &page,
         &[r##"href="#job=5""##, &parameters[0], &parameters[1], &cells[0], &cells[1]],

@@ -1,19 +1,15 @@
 //! Reads an input file on a disk, only within its root and only in the version that was planned.
 
 use std::ops::Range;
-use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
-use std::time::Duration;
 use std::{fs, io};
 
 use bytes::Bytes;
-use phantom_runtime::memory::is_overdue;
-use rustix::fs::{Mode, OFlags};
-use rustix::io::Errno;
 
 use crate::Ranges;
 use crate::error::refusal;
-use crate::file::{CHANGED, File, OUTSIDE};
+use crate::file::File;
+use crate::opening::{CHANGED, open_confined};
 use crate::stamp::Stamp;
 
 pub struct Input {
@@ -24,7 +20,8 @@ pub struct Input {
 
 impl Input {
     pub fn open(file: &File) -> io::Result<Self> {
-        let input = Self { open: open_confined(file)?, len: file.len, stamp: file.stamp };
+        let input =
+            Self { open: open_confined(&file.path, file.root.as_deref())?, len: file.len, stamp: file.stamp };
         input.check().map(|()| input)
     }
 
@@ -51,32 +48,4 @@ impl Ranges for Input {
     fn is_remote(&self) -> bool {
         false
     }
-}
-
-/// The kernel says where the open file lies, so no link that comes or goes meanwhile can mislead the check.
-pub fn open_confined(file: &File) -> io::Result<fs::File> {
-    let open = open_regular(&file.path)?;
-    if let Some(root) = &file.root
-        && !fs::read_link(format!("/proc/self/fd/{}", open.as_raw_fd()))?.starts_with(fs::canonicalize(root)?)
-    {
-        return Err(io::Error::other(OUTSIDE));
-    }
-    Ok(open)
-}
-
-/// Opens an input file. Opening a FIFO that has been put in its place would block, and pass for a mount that hangs.
-pub fn open_regular(path: &str) -> io::Result<fs::File> {
-    let file = loop {
-        match rustix::fs::open(path, OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC, Mode::empty()) {
-            // Another process has a lease on it, which the kernel has begun to break.
-            Err(Errno::WOULDBLOCK) if !is_overdue() => std::thread::sleep(Duration::from_millis(20)),
-            Err(Errno::INTR) => {}
-            opened => break fs::File::from(opened?),
-        }
-    };
-    if !file.metadata()?.is_file() {
-        return Err(io::Error::other(CHANGED));
-    }
-    rustix::fs::fcntl_setfl(&file, OFlags::empty())?;
-    Ok(file)
 }

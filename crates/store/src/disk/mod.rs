@@ -14,7 +14,6 @@ use bytes::Bytes;
 use phantom_runtime::mounts::MountTable;
 use rustix::io::Errno;
 
-pub(crate) use self::input::{open_confined, open_regular};
 pub use self::walk::Walk;
 use crate::file::File;
 use crate::{Entry, Error, Kind, Mode, Moves, NewFile, Ranges, Reach, Store, if_there};

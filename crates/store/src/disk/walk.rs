@@ -57,8 +57,7 @@ impl Walk {
     /// Adds the files at or below `path`. Links can lead to one folder in exponentially many ways, so each is listed once
     /// in each partition.
     fn add(&mut self, path: &str, depth: usize, files: &mut Vec<File>) -> Result<(), Error> {
-        let failed = |error| Error::at(path, error);
-        let metadata = fs::metadata(path).map_err(failed)?;
+        let Some(metadata) = unless_gone(fs::metadata(path), path, depth, files)? else { return Ok(()) };
         if metadata.is_file() {
             files.push(File::on_disk(path, &metadata));
             return Ok(());
@@ -74,7 +73,7 @@ impl Walk {
         if depth == DEEPEST_FOLDER {
             return Err(Error::at(path, "folders are nested too deeply here; do their links form a loop?"));
         }
-        let names = self.names_in(path).map_err(failed)?;
+        let Some(names) = unless_gone(self.names_in(path), path, depth, files)? else { return Ok(()) };
         let is_relisted = self.now.contains_key(&inode);
         self.relisted += if is_relisted { 1 + names.len() } else { 0 };
         if self.relisted > MOST_RELISTED {
@@ -111,5 +110,40 @@ impl Walk {
         let handle = format!("/proc/self/fd/{}", folder.as_raw_fd());
         let place = fs::read_link(&handle)?;
         if roots.holding(&place).is_some() { names(&handle) } else { Err(io::Error::other(OUTSIDE)) }
+    }
+}
+
+/// The `outcome` of a call on `path`. If that has been removed since its folder was read, it is only named among the `files`.
+fn unless_gone<T>(
+    outcome: io::Result<T>,
+    path: &str,
+    depth: usize,
+    files: &mut Vec<File>,
+) -> Result<Option<T>, Error> {
+    match outcome {
+        Err(error)
+            if error.kind() == io::ErrorKind::NotFound && depth > 0 && !Path::new(path).is_symlink() =>
+        {
+            files.push(File::unpinned(path.to_owned(), 0));
+            Ok(None)
+        }
+        outcome => outcome.map(Some).map_err(|error| Error::at(path, error)),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_name_that_goes_during_a_walk_is_only_named_but_a_broken_link_is_an_error() {
+        let folder = tempfile::tempdir().unwrap();
+        let draft = format!("{}/0.json#1", folder.path().display());
+        let mut files = Vec::new();
+        Walk::default().add(&draft, 1, &mut files).unwrap();
+        assert_eq!(files, [File::unpinned(draft.clone(), 0)]);
+        assert!(Walk::default().files_below(&draft).is_err());
+        std::os::unix::fs::symlink("missing", &draft).unwrap();
+        assert!(Walk::default().files_below(folder.path().to_str().unwrap()).is_err());
     }
 }

@@ -5,10 +5,11 @@
 //! it has ended at the same place, so a wrong guess never loses or repeats a row. It is an error, after which the file
 //! is read [in one piece](crate::Plan::uncut).
 
-use super::Dialect;
+use phantom_store::file::File;
+
 use super::records::{LONGEST_RECORD, Records};
 use crate::Error;
-use phantom_store::file::File;
+use crate::text::dialect::Dialect;
 
 /// How far before a boundary to start. The next is tried if the text does not come out as rows.
 const RUN_UPS: [u64; 3] = [64 << 10, 1 << 20, LONGEST_RECORD + (1 << 20)];

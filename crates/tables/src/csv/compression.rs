@@ -4,10 +4,10 @@ use std::io::{self, BufRead, BufReader, Read};
 
 use flate2::bufread::MultiGzDecoder;
 use phantom_store::file::{self, File};
-use serde::{Deserialize, Serialize};
 
 use crate::Error;
 use crate::survey::Weight;
+use crate::text::dialect::Compression;
 
 /// The window of any of zstd's levels but the two highest takes 32 MiB at most, and that of its default level 2 MiB.
 const LARGEST_WINDOW_LOG: u32 = 25;
@@ -28,12 +28,6 @@ const FOREIGN: [(&[u8], &str); 11] = [
     (b"ARROW1\0", "it is Arrow's own format; write it as Parquet"),
     (b"{\"", "it is JSON; write it as Parquet or CSV"),
 ];
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum Compression {
-    Gzip,
-    Zstd,
-}
 
 impl Compression {
     /// That of `file`, by its first bytes. A file in some other known format is refused.

@@ -2,11 +2,11 @@
 
 use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
 
-use super::nulls::{self, Nulls};
 use super::plain::Run;
-use super::records::{Cell, excerpt};
-use super::value;
 use crate::split::Table;
+use crate::text::cell::{Cell, excerpt};
+use crate::text::nulls::{self, Nulls};
+use crate::text::value;
 
 /// One of a table's fields, as one file's cells are read into it.
 pub struct Target<'a> {
@@ -31,7 +31,7 @@ impl<'a> Target<'a> {
             table,
             field,
             nulls,
-            is_id: number < table.ids,
+            is_id: table.is_of_ids(number),
             is_chosen: table.chosen.contains(&field.name),
             is_digits: !field.is_visible(),
             has_digits: table.keeps_digits_of(&field.name),

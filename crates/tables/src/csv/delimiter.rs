@@ -1,8 +1,8 @@
 //! Which character parts a file's fields, if its first lines leave no doubt.
 
 use super::line::Line;
-use super::value;
 use crate::survey::IdColumn;
+use crate::text::value;
 
 /// Tabs, commas, semicolons, bars and control characters, such as Hive's byte 1. A space is a delimiter only if it must be.
 fn is_delimiter(byte: u8) -> bool {

@@ -1,21 +1,12 @@
 //! Records that may not be the rows that they seem. Every record is looked at, and not only those in the samples.
 
-use serde::{Deserialize, Serialize};
-
 use super::line::{Line, Shape};
-use super::records::{Cell, Records, excerpt};
+use super::records::Records;
+use crate::text::cell::{Cell, excerpt};
+use crate::text::dialect::Mark;
 
 /// A row is taken for a header if it has the ids' names and so many of the first, in any order.
 const NAMES_COMPARED: usize = 8;
-
-/// Enough of a record to know it again, however long it is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Mark {
-    /// The start of its last field, which spares nearly every other record from being hashed.
-    start: u64,
-    /// Of its fields, and of which are in quotes.
-    hash: u64,
-}
 
 impl Mark {
     /// That of the current record.

@@ -5,17 +5,21 @@
 //! But such a file may be a piece of one whose header is in another piece. Where that would give other rows, it is refused
 //! until `--missing-header` says how to read it.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use phantom_store::file::File;
 
 use super::line::{Line, Shape};
-use super::records::{Records, comment_or_row, excerpt};
-use super::sample::Sample;
-use super::{Syntax, preface, value};
+use super::preface;
+use super::records::{Records, comment_or_row};
 use crate::split::Format;
 use crate::survey::{IdColumn, Reading, Survey};
+use crate::text::cell::excerpt;
+use crate::text::dialect::Syntax;
+use crate::text::sample::Sample;
+use crate::text::value;
 use crate::{Error, MissingHeader};
 
 /// What headers usually call the two ends of an edge.
@@ -39,6 +43,7 @@ pub fn find(
     reading: &Reading,
 ) -> Result<Header, Error> {
     let ids = reading.ids;
+    let first = &*with_numbered_repeats(first, ids);
     // One name in other capitals is not enough, since `ID` is also Indonesia.
     let names_ends =
         || ids.len() == 2 && (twin_ends(first, ids).is_some() || in_other_capitals(first, ids).is_some());
@@ -175,6 +180,9 @@ fn names_ids_elsewhere(names: &[impl AsRef<[u8]>], ids: &[IdColumn]) -> bool {
 /// The names of the columns under a `header`. If it names no id, and shows where they are, those get their usual names.
 pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> Vec<String> {
     let ids = reading.ids;
+    if let Cow::Owned(numbered) = with_numbered_repeats(&header, ids) {
+        header = numbered;
+    }
     if let Some(places) = in_other_capitals(&header, ids) {
         places.into_iter().zip(ids).for_each(|(place, id)| id.name.clone_into(&mut header[place]));
     }
@@ -200,6 +208,22 @@ pub fn names(mut header: Vec<String>, samples: &[Sample], reading: &Reading) -> 
     }
     let name = |(position, name): (_, String)| if name.is_empty() { numbered(position) } else { name };
     header.into_iter().enumerate().map(name).collect()
+}
+
+/// Calls the second `Account` of a `header` `Account.1`, and so on, as pandas does. It does so only if one of the `ids` is asked
+/// for by such a name, which shows that the user knows of the repeats.
+fn with_numbered_repeats<'h>(header: &'h [String], ids: &[IdColumn]) -> Cow<'h, [String]> {
+    let has = |names: &[String], id: &IdColumn| names.iter().any(|name| name.eq_ignore_ascii_case(id.name));
+    let lacking = Vec::from_iter(ids.iter().filter(|id| id.name.contains('.') && !has(header, id)));
+    if lacking.is_empty() {
+        return header.into();
+    }
+    let mut counts = BTreeMap::<&str, usize>::new();
+    let numbered = Vec::from_iter(header.iter().map(|name| {
+        let earlier = *counts.entry(name).and_modify(|count| *count += 1).or_default();
+        if earlier == 0 || name.is_empty() { name.clone() } else { format!("{name}.{earlier}") }
+    }));
+    if lacking.iter().any(|id| has(&numbered, id)) { numbered.into() } else { header.into() }
 }
 
 /// Where a `header` has the ids if capitals are ignored, provided that it has each once.

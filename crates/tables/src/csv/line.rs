@@ -1,6 +1,7 @@
 //! One line cut into fields by itself, to see whether it could be a row or a header.
 
-use super::{Syntax, value};
+use crate::text::dialect::Syntax;
+use crate::text::value;
 
 /// Bounds the list of a record's fields, which takes 24 bytes for each delimiter.
 pub const MOST_FIELDS: usize = 1 << 16;
@@ -84,9 +85,16 @@ impl<'a> Line<'a> {
         self.fields.get(..count).is_some_and(|ids| ids.iter().copied().all(value::is_number))
     }
 
+    /// Whether as a header it would have this `name`, which may be that of a repeat, such as `Account.1`.
+    fn has_name(&self, name: &str) -> bool {
+        let count = |name: &str| self.fields.iter().filter(|field| **field == name.as_bytes()).count();
+        let is_repeat = |(name, number): (&str, &str)| number.parse().is_ok_and(|it: usize| it < count(name));
+        count(name) > 0 || name.rsplit_once('.').is_some_and(is_repeat)
+    }
+
     /// Whether it has a field for each of these `names`.
     pub fn has_all<'n>(&self, mut names: impl Iterator<Item = &'n str>) -> bool {
-        names.all(|name| self.fields.contains(&name.as_bytes()))
+        names.all(|name| self.has_name(name))
     }
 }
 

@@ -5,8 +5,8 @@
 
 use wide::u8x32;
 
-use super::Syntax;
-use super::records::Cell;
+use crate::text::cell::Cell;
+use crate::text::dialect::Syntax;
 
 const LANES: usize = 64;
 /// An integer is read from so many bytes that end where it does.

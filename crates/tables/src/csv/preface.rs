@@ -2,11 +2,13 @@
 
 use phantom_store::file::File;
 
+use super::delimiter;
 use super::line::Line;
-use super::records::{Records, excerpt};
-use super::{Mirror, Syntax, delimiter};
+use super::records::Records;
 use crate::Error;
 use crate::survey::Reading;
+use crate::text::cell::excerpt;
+use crate::text::dialect::{Mirror, Syntax};
 
 /// A survey cannot be cancelled, so it reads no more than this of the comments and blank lines before a file's first row.
 const LONGEST_PREFACE: u64 = 16 << 20;
@@ -100,7 +102,7 @@ pub fn read(records: &mut Records, file: &File, reading: &Reading) -> Result<Pre
 pub fn is_comment(line: &[u8], reading: &Reading) -> bool {
     match reading.marks.comment {
         Some(mark) => line.first() == mark.as_ref(),
-        None => matches!(line, [b'#' | b'%', ..]) && !super::nulls::starts_with_formula_error(line),
+        None => matches!(line, [b'#' | b'%', ..]) && !crate::text::nulls::starts_with_formula_error(line),
     }
 }
 

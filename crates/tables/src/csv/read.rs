@@ -8,11 +8,14 @@ use phantom_store::file::File;
 
 use super::convert::Target;
 use super::line::Shape;
-use super::nulls::Nulls;
 use super::plain::{RUN_BYTES, Run};
-use super::records::{BYTE_ORDER_MARK, Cell, Records};
-use super::{Dialect, boundary, doubts, preface, value};
+use super::records::{BYTE_ORDER_MARK, Records};
+use super::{boundary, doubts, preface};
 use crate::split::{Batches, Table};
+use crate::text::cell::Cell;
+use crate::text::dialect::Dialect;
+use crate::text::nulls::Nulls;
+use crate::text::value;
 use crate::{CHUNK_BYTES, CHUNK_ROWS, Error, Split};
 
 /// The most that a column takes apart from its values, while it is built and once it is finished.

@@ -11,8 +11,10 @@ use phantom_store::file::File;
 
 use super::compression::stream;
 use super::line::{MOST_FIELDS, Shape};
-use super::{Escape, Syntax, nulls};
 use crate::survey::Weight;
+use crate::text::cell::{Cell, excerpt};
+use crate::text::dialect::{Escape, Syntax};
+use crate::text::nulls;
 use crate::{Error, memory};
 
 /// Windows programs put this before UTF-8, so it starts a later line too where files have been joined.
@@ -35,13 +37,6 @@ const RECORD_COPIES: usize = 4;
 const HOLE: [u8; 256] = [0; 256];
 /// As many zeros as the shortest edge has bytes.
 const SHORT_HOLE: [u8; 4] = [0; 4];
-
-/// One field of the current record.
-#[derive(Clone, Copy)]
-pub struct Cell<'a> {
-    pub text: &'a [u8],
-    pub quoted: bool,
-}
 
 /// The records of a file, from some offset on.
 pub struct Records {
@@ -413,9 +408,4 @@ fn count_lines(mut text: impl BufRead) -> io::Result<usize> {
         let length = block.len();
         text.consume(length);
     }
-}
-
-/// As much of a field or a line as a message can hold.
-pub fn excerpt(text: &[u8]) -> String {
-    String::from_utf8_lossy(text[..text.len().min(60)].trim_ascii()).into()
 }

@@ -5,19 +5,21 @@ use std::sync::Arc;
 
 use phantom_store::file::File;
 
-use super::compression::Compression;
 use super::headers::{self, Header};
 use super::line::{Line, Shape};
-use super::notation::Notation;
-use super::nulls::Nulls;
 use super::preface::{self, Preface};
-use super::records::{Cell, Records, comment_or_row};
-use super::sample::Sample;
-use super::{Dialect, Escape, Syntax, delimiter, doubts, value};
+use super::records::{Records, comment_or_row};
+use super::{delimiter, doubts};
 use crate::Error;
-use crate::late_jobs::job_of;
+use crate::paths::job_of;
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Reading, Survey, Weight};
+use crate::text::cell::Cell;
+use crate::text::dialect::{self, Compression, Dialect, Escape, Syntax};
+use crate::text::notation::Notation;
+use crate::text::nulls::Nulls;
+use crate::text::sample::Sample;
+use crate::text::value;
 
 const SPLIT_BYTES: u64 = 8 << 20;
 /// A large file is sampled in this many places, because files are often sorted by time and change along their length.
@@ -263,7 +265,7 @@ struct First {
     fields: Vec<String>,
     are_null: Vec<bool>,
     is_quoted: bool,
-    mark: doubts::Mark,
+    mark: dialect::Mark,
     /// The first character outside quotes that may stand for a line break.
     stray_control: Option<char>,
     start: u64,
@@ -306,7 +308,7 @@ impl<'a> Sampler<'a> {
             fields: records.cells().map(|cell| String::from_utf8_lossy(cell.text).into_owned()).collect(),
             are_null: records.cells().map(|cell| nulls.has(cell)).collect(),
             is_quoted: records.cells().all(|cell| cell.quoted),
-            mark: doubts::Mark::of(records),
+            mark: dialect::Mark::of(records),
             start: records.start,
             end: records.end,
         };

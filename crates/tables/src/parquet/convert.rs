@@ -18,7 +18,7 @@ use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::schema::types::ColumnDescriptor;
 use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, decimal, time};
 
-use crate::csv::value::{self, EXACT_FLOATS};
+use crate::text::value::{self, EXACT_FLOATS};
 
 /// A row that a column of the planned kind cannot hold.
 pub struct Misfit {

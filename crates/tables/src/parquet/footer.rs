@@ -13,16 +13,16 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
     FooterTail, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
 };
+use phantom_store::file::{File, Handle};
 
 use super::contain::{contain, damaged};
-use super::hints::Hint;
+use super::hints::{self, Hint};
 use super::outline::Outline;
-use super::{convert, hints, wide_wholes};
-use crate::csv::sample::Sample;
+use super::{convert, wide_wholes};
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Survey, Weight};
+use crate::text::sample::Sample;
 use crate::{Error, memory};
-use phantom_store::file::{File, Handle};
 
 /// The key, in a result file's footer, of the label that says which question the file answers.
 pub const LABEL_KEY: &str = "phantom.result";

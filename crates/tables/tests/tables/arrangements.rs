@@ -98,8 +98,8 @@ fn a_filter_is_not_widened_by_another_table_or_by_an_empty_part() {
         let table = |name, filter: Option<&str>| SpecTable {
             paths: vec![files.path(name)],
             ids: vec![(None, None); 2],
-            edge_type: None,
             filter: filter.map(Into::into),
+            ..SpecTable::default()
         };
         let spec = vec![table("e", Some(filter)), table("other", None)];
         assert_eq!(

@@ -1,6 +1,7 @@
 //! Files are read as their authors meant them, and a bad one is an error that says where.
 
 mod arrangements;
+mod compound;
 mod csv;
 mod damage;
 mod decimals;

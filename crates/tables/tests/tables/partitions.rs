@@ -91,6 +91,9 @@ fn a_column_of_the_file_itself_goes_before_its_folders() {
     assert_eq!(rows(&filtered(&files, "day IS NULL")).unwrap(), ["2 0"]);
     std::fs::write(files.path("e/day=2/b.csv"), "src,dst\n5,0").unwrap();
     assert_refused(&filtered(&files, "day = 2"), "disagrees with its folder");
+    let agreeing =
+        Files::new(&[("e/day=2/a.csv", b"src,dst,day\n4,0,2"), ("e/day=2/b.csv", b"src,dst\n5,0")]);
+    assert_eq!(rows(&filtered(&agreeing, "day = 2")).unwrap(), ["4 0", "5 0"]);
 }
 
 #[test]

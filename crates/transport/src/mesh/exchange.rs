@@ -81,6 +81,11 @@ impl Exchange {
         &self.end.0
     }
 
+    /// The number under which all members opened it.
+    pub fn id(&self) -> u64 {
+        self.channel().id
+    }
+
     /// This member's place among the members.
     pub fn rank(&self) -> usize {
         self.channel().rank

@@ -5,15 +5,15 @@ use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use phantom_format::jobs::Id;
 use serde::Deserialize;
 
 use super::totals;
 use crate::answer::{Answer, Values};
-use crate::filter::{Expression, Scope, Width};
+use crate::filter::{Expression, Scope, Used, Width};
 use crate::graph::Vertex;
 use crate::rows::Passing;
 use crate::subgraph::{Direction, Subgraph};
-use crate::uses::Used;
 use crate::value::Value;
 
 #[derive(Deserialize)]
@@ -24,6 +24,7 @@ pub struct Aggregate {
     direction: Direction,
     #[serde(default)]
     over: Over,
+    sources: Option<Vec<Id>>,
 }
 
 #[derive(Default, PartialEq, Deserialize)]
@@ -44,7 +45,8 @@ pub struct Summary {
 }
 
 pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -> Result<Answer<'g>> {
-    let passing = Passing::of(graph)?;
+    let chosen = graph.chosen(parameters.sources.as_deref())?;
+    let passing = Passing::of(graph, &chosen, parameters.direction)?;
     let rows_of = |v: Vertex| {
         let mut rows = match parameters.direction {
             Direction::Both => [passing.at(v, true), passing.at(v, false)].concat(),
@@ -57,22 +59,28 @@ pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -
     };
     let scope = if parameters.over == Over::Rows { Scope::RowAndEnds } else { Scope::Ends };
     let vertices = graph.selected.len();
-    let groups = || (0..vertices).map(|v| graph.selected[v].then_some(v));
+    let groups = || (0..vertices).map(|v| chosen[v].then_some(v));
     let column = |text: &str| totals::column((graph.graph, used, scope), text, vertices, rows_of, groups());
-    Ok(super::answer(graph, graph.vertices(), columns(&parameters.values, column)?))
+    Ok(super::answer(graph, groups().flatten(), columns(&parameters.values, column)?))
+}
+
+/// The vertex column that a job names, with or without quotes.
+pub fn column_named<'a>(graph: &Subgraph<'a>, used: &'a Used, name: &str) -> Result<Expression<'a>> {
+    let parse = |text: &str| Expression::parse(graph.graph, used, text, Scope::Vertex);
+    parse(&format!("\"{}\"", name.replace('"', "\"\""))).or_else(|_| parse(name))
 }
 
 pub fn summary<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Summary) -> Result<Answer<'g>> {
-    let parse = |text: &str| Expression::parse(graph.graph, used, text, Scope::Vertex);
-    let by =
-        parse(&format!("\"{}\"", parameters.by.replace('"', "\"\""))).or_else(|_| parse(&parameters.by))?;
-    ensure!(!matches!(by.width(), Some(Width::Decimal | Width::Single | Width::Double)), "`by` is a float");
+    let by = column_named(graph, used, &parameters.by)?;
+    ensure!(!matches!(by.width(), Some(Width::Single | Width::Double)), "`by` is a float");
     let mut keyed: Vec<_> = graph.vertices().map(|v| Ok((by.value([v; 3])?, v))).collect::<Result<_>>()?;
     keyed.retain(|(key, _)| *key != Value::Null);
-    keyed.sort_by(|(a, _), (b, _)| a.compare(b).ok().flatten().unwrap_or(Ordering::Equal));
+    let order = |a: &Value, b: &Value| a.compare(b).ok().flatten().unwrap_or(Ordering::Equal);
+    keyed.sort_by(|(a, _), (b, _)| order(a, b));
     // Vertices are numbered in the order of their ids, and the sort is stable, so a group begins with its smallest.
-    let groups =
-        keyed.chunk_by(|(a, _), (b, _)| a == b).map(|group| group.iter().map(|&(_, v)| v).collect_vec());
+    let groups = keyed
+        .chunk_by(|(a, _), (b, _)| order(a, b).is_eq())
+        .map(|group| group.iter().map(|&(_, v)| v).collect_vec());
     let groups = groups.collect_vec();
 
     let mut group_of = graph.array(None);

@@ -26,14 +26,23 @@ pub struct Parameters {
     window: Option<u64>,
     #[serde(default)]
     paths: bool,
+    #[serde(default)]
+    via: bool,
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
     ensure!((2..=10).contains(&parameters.max_length), "`max_length` is out of range");
-    let sources = match &parameters.sources {
+    let mut sources = match &parameters.sources {
         Some(ids) => graph.sources(ids)?,
         None => graph.vertices().collect(),
     };
+    let has_via = parameters.via && !sources.is_empty();
+    ensure!(
+        !parameters.via || parameters.paths && parameters.sources.is_some(),
+        "`via` needs `paths` and `sources`"
+    );
+    ensure!(!has_via || sources.len() == 2, "`via` needs two sources");
+    let via = sources.pop_if(|_| has_via);
     ensure!(!parameters.paths || sources.len() <= 1 && !parameters.members, "`paths` gives one cycle");
     let timed = timed_search(graph, &parameters)?;
     let search = |is_seen: &mut Vec<bool>, &source: &Vertex| {
@@ -46,21 +55,29 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
             Some((timed, _)) => timed.members(source, length),
             None => members(graph, source, length),
         };
-        Some((vertices, length))
+        Some((length, source, vertices))
     };
     let found: Vec<_> = sources.par_iter().map_init(|| graph.array(false), search).flatten().collect();
     if let Some((timed, kind)) = timed.filter(|_| parameters.paths) {
-        let cycle = found.first().map(|(_, length)| timed.first_cycle(sources[0], *length));
+        let cycle = found.first().and_then(|&(length, source, _)| timed.first_cycle(source, length, via));
         return Ok(row_by_row(graph, &cycle.unwrap_or_default(), parameters.time.map(|_| kind)));
     }
     let mut lengths = graph.array(0);
-    for (vertices, length) in found {
-        for v in vertices {
-            lengths[v] = if lengths[v] == 0 { length } else { length.min(lengths[v]) };
+    let mut origins = graph.array(None);
+    for (length, source, vertices) in found.into_iter().sorted_by_key(|&(length, source, _)| (length, source))
+    {
+        for v in vertices.into_iter().filter(|&v| origins[v].is_none()).collect_vec() {
+            lengths[v] = length;
+            origins[v] = Some(source);
         }
     }
     let rows = Vec::from_iter(graph.vertices().filter(|&v| lengths[v] > 0));
-    Ok(super::answer(graph, rows.into_iter(), [("length", Values::Counts(lengths))]))
+    let origins = parameters.members.then_some(("origin", Values::LabelsOrNulls(origins)));
+    Ok(super::answer(
+        graph,
+        rows.into_iter(),
+        [("length", Values::Counts(lengths))].into_iter().chain(origins),
+    ))
 }
 
 /// The search for a job that has a `time` or wants `paths`, and the kind of its times.

@@ -2,26 +2,32 @@
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use phantom_format::jobs::Id;
 use serde::Deserialize;
 
 use super::totals;
 use crate::answer::{Answer, Values};
-use crate::filter::{Expression, Row, Scope, double};
+use crate::filter::{Expression, Row, Scope, Used, double};
 use crate::rows::Passing;
-use crate::subgraph::Subgraph;
-use crate::uses::Used;
+use crate::subgraph::{Direction, Subgraph};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Parameters {
     weight: Option<String>,
+    sources: Option<Vec<Id>>,
 }
 
-pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight }: Parameters) -> Result<Answer<'g>> {
-    if graph.graph.edge_columns.is_empty() && weight.is_none() && graph.edge_where.is_none() {
+pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, sources }: Parameters) -> Result<Answer<'g>> {
+    if graph.graph.edge_columns.is_empty()
+        && weight.is_none()
+        && graph.edge_where.is_none()
+        && sources.is_none()
+    {
         return Ok(of_simple_graph(graph));
     }
-    let passing = Passing::of(graph)?;
+    let chosen = graph.chosen(sources.as_deref())?;
+    let passing = Passing::of(graph, &chosen, Direction::Both)?;
     let count = |is_source, count: fn(&[Row]) -> usize| {
         Values::LargeCounts(graph.map(0, |v| count(passing.at(v, is_source)) as u64))
     };
@@ -51,7 +57,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight }: Parameters) -> Res
             columns.push((name, Values::Totals((0..graph.selected.len()).map(sum).try_collect()?)));
         }
     }
-    Ok(super::answer(graph, graph.vertices(), columns))
+    Ok(super::answer(graph, graph.vertices().filter(|&v| chosen[v]), columns))
 }
 
 fn of_simple_graph<'g>(graph: &Subgraph<'g>) -> Answer<'g> {

@@ -5,14 +5,16 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use serde::Deserialize;
 
 use super::splitmix64;
 use crate::answer::{Answer, Values};
-use crate::partition::{Links, connected_parts};
+use crate::filter::{Used, Width};
+use crate::partition::{Links, connected_parts, lasting_labels};
 use crate::rows::weighted_rows;
 use crate::subgraph::Subgraph;
+use crate::value::Value;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -21,9 +23,10 @@ pub struct Parameters {
     #[serde(rename = "seed")]
     _seed: Option<u64>,
     weight: Option<String>,
+    start: Option<String>,
 }
 
-pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
+pub fn solve<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Parameters) -> Result<Answer<'g>> {
     let resolution = parameters.resolution.unwrap_or(1.0);
     ensure!(resolution >= 0.0, "resolution must be 0 or more");
     let mut links: Links = graph.array(Vec::new());
@@ -39,30 +42,46 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
             }
         }
     }
+    let start = parameters.start.map_or(Ok(graph.array(None)), |column| read_start(graph, used, &column))?;
+    let groups = Vec::from_iter(start.iter().enumerate().map(|(v, value)| value.ok_or(v)));
     let of_vertices = links.clone();
     let mut labels = Vec::from_iter(0..links.len());
-    while let Some(community) = move_nodes(&links, resolution) {
+    let mut first = connected_parts(&links, &groups);
+    while let Some(community) = move_nodes(&links, resolution, first) {
         labels.iter_mut().for_each(|label| *label = community[*label]);
         links = contract(&links, &community);
+        first = Vec::from_iter(0..links.len());
     }
     let labels = connected_parts(&of_vertices, &labels);
-    Ok(super::answer(
-        graph,
-        graph.vertices(),
-        [("community", Values::Communities { labels, resolution, links: of_vertices })],
-    ))
+    let lasting = Values::Lasting { labels: lasting_labels(graph.vertices(), &labels, &start)?, start };
+    let communities = Values::Communities { labels, resolution, links: of_vertices };
+    Ok(super::answer(graph, graph.vertices(), [("community", communities), ("label", lasting)]))
+}
+
+fn read_start(graph: &Subgraph, used: &Used, column: &str) -> Result<Vec<Option<i64>>> {
+    let column = super::aggregates::column_named(graph, used, column)?;
+    ensure!(matches!(column.width(), None | Some(Width::Integer)), "`start` is no integer");
+    let mut start = graph.array(None);
+    for v in graph.vertices() {
+        start[v] = match column.value([v; 3])? {
+            Value::Int(value) => Some(value),
+            Value::Null => None,
+            _ => bail!("`start` is no integer"),
+        };
+    }
+    Ok(start)
 }
 
 /// Moves each node in turn to the community next to it where it gains most, until that gains next to nothing. Gives each
-/// node's community, unless none has moved.
-fn move_nodes(links: &Links, resolution: f64) -> Option<Vec<usize>> {
+/// node's community, unless all are still alone.
+fn move_nodes(links: &Links, resolution: f64, mut community: Vec<usize>) -> Option<Vec<usize>> {
     let degree: Vec<f64> = links.iter().map(|row| row.iter().map(|(_, weight)| weight).sum()).collect();
     let total = degree.iter().sum::<f64>().max(f64::MIN_POSITIVE);
-    let mut volume = degree.clone();
-    let mut community = Vec::from_iter(0..links.len());
+    let mut volume = vec![0.0; links.len()];
+    community.iter().zip(&degree).for_each(|(&own, degree)| volume[own] += degree);
     let mut order = Vec::from_iter((0..links.len()).filter(|&v| !links[v].is_empty()));
     order.sort_by_cached_key(|&v| splitmix64(v as u64));
-    let mut has_moved = false;
+    let mut has_moved = community.iter().enumerate().any(|(v, &own)| v != own);
     loop {
         let mut gained = 0.0;
         for &v in &order {

@@ -13,11 +13,13 @@ mod degree;
 mod kcore;
 mod leiden;
 mod pagerank;
+mod rows;
 mod scc;
 mod sssp;
 mod temporal_reach;
 mod timed_cycles;
 mod totals;
+mod tree;
 mod triangles;
 mod wide;
 
@@ -27,9 +29,9 @@ use serde::de::DeserializeOwned;
 
 pub(crate) use self::betweenness::splitmix64;
 use crate::answer::{Answer, Table, Values};
+use crate::filter::Used;
 use crate::graph::{Graph, Vertex};
 use crate::subgraph::Subgraph;
-use crate::uses::Used;
 
 /// The right answer to `job`, or the reason why the job must fail.
 pub fn solve<'g>(graph: &'g Graph, job: &Job) -> Result<Answer<'g>> {
@@ -52,8 +54,9 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job, used: &Used) -> R
         "cycles" => cycles::solve(subgraph, parameters(job)?),
         "degree" => degree::solve(subgraph, parameters(job)?),
         "kcore" => Ok(kcore::solve(subgraph, parameters(job)?)),
-        "leiden" => leiden::solve(subgraph, parameters(job)?),
+        "leiden" => leiden::solve(subgraph, used, parameters(job)?),
         "pagerank" => pagerank::solve(subgraph, parameters(job)?),
+        "rows" => rows::solve(subgraph, used, parameters(job)?),
         "scc" => Ok(scc::solve(subgraph, parameters(job)?)),
         "summary" => aggregates::summary(subgraph, used, parameters(job)?),
         "sssp" => sssp::solve(subgraph, parameters(job)?),
@@ -81,5 +84,5 @@ fn answer<'g>(
     let mut present = subgraph.array(false);
     rows.for_each(|vertex| present[vertex] = true);
     let columns = columns.into_iter().map(|(name, values)| (name.into(), values)).collect();
-    Answer { graph: subgraph.graph, table: Table { columns, present, iterations: None, converged: None } }
+    Answer { graph: subgraph.graph, table: Table { columns, present, ..Table::default() } }
 }

@@ -51,13 +51,28 @@ impl Search {
         members
     }
 
-    /// The time and the target of each row of the first such cycle, if cycles are sorted by those.
-    pub fn first_cycle(&self, source: Vertex, length: u32) -> Vec<(Time, Vertex)> {
+    /// The time and the target of each row of the first such cycle that passes any `via`, if cycles are sorted by those.
+    pub fn first_cycle(
+        &self,
+        source: Vertex,
+        length: u32,
+        via: Option<Vertex>,
+    ) -> Option<Vec<(Time, Vertex)>> {
         let complete = |start @ (first, _): (Time, Vertex)| {
             let last = first + self.window.unwrap_or(NEVER);
             let back = self.walk(&self.arriving, source, -last, -first, length - 1);
+            let mut back_via: Arrivals = Vec::new();
+            for plain in &back {
+                let mut ends = back_via
+                    .last()
+                    .map_or_else(HashMap::default, |ends| self.step(&self.arriving, source, ends, -first));
+                ends.extend(via.and_then(|via| Some((via, *plain.get(&via)?))));
+                back_via.push(ends);
+            }
             let mut cycle: Vec<(Time, Vertex)> = Vec::new();
-            for back in back.iter().rev() {
+            for (plain, through) in back.iter().zip(&back_via).rev() {
+                let has_passed = via.is_none_or(|via| cycle.iter().any(|&(_, v)| v == via));
+                let back = if has_passed { plain } else { through };
                 let returns = |(time, v): &(Time, Vertex)| {
                     back.get(v).is_some_and(|negated| time + self.gap <= -negated)
                 };
@@ -68,10 +83,7 @@ impl Search {
             }
             Some(cycle)
         };
-        self.leaving
-            .between(source, -NEVER, NEVER)
-            .find_map(complete)
-            .expect("the source has a cycle of that length")
+        self.leaving.between(source, -NEVER, NEVER).find_map(complete)
     }
 
     /// Every cycle through a source lies within one of these, each given by its first time and its last.
@@ -83,14 +95,25 @@ impl Search {
     fn walk(&self, table: &Timetable, source: Vertex, first: Time, last: Time, rows: u32) -> Arrivals {
         let mut arrivals = vec![HashMap::from_iter([(source, first - self.gap)])];
         for _ in 0..rows {
-            let mut next = HashMap::default();
-            for (&v, &end) in &arrivals[arrivals.len() - 1] {
-                for (time, w) in table.between(v, end + self.gap, last).filter(|&(_, w)| w != source) {
-                    next.entry(w).and_modify(|end: &mut Time| *end = time.min(*end)).or_insert(time);
-                }
-            }
-            arrivals.push(next);
+            arrivals.push(self.step(table, source, &arrivals[arrivals.len() - 1], last));
         }
         arrivals
+    }
+
+    /// The earliest ends of the walks that are one row longer, and do not return to the source.
+    fn step(
+        &self,
+        table: &Timetable,
+        source: Vertex,
+        ends: &HashMap<Vertex, Time>,
+        last: Time,
+    ) -> HashMap<Vertex, Time> {
+        let mut next = HashMap::default();
+        for (&v, &end) in ends {
+            for (time, w) in table.between(v, end + self.gap, last).filter(|&(_, w)| w != source) {
+                next.entry(w).and_modify(|end: &mut Time| *end = time.min(*end)).or_insert(time);
+            }
+        }
+        next
     }
 }

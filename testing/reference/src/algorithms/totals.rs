@@ -8,13 +8,12 @@ use itertools::Itertools;
 use rayon::prelude::*;
 
 use crate::answer::{Cell, Total, Values};
-use crate::filter::{Call, Outline, Row, Scope, Width, decimal, double, exact};
+use crate::filter::{Call, Outline, Row, Scope, Used, Width, decimal, double, exact};
 use crate::graph::Graph;
-use crate::uses::Used;
 use crate::value::Value;
 
 /// The promised error of a sum of floats, relative to the sum of its terms' sizes.
-const SUM_ERROR: f64 = 1e-9;
+pub const SUM_ERROR: f64 = 1e-9;
 
 /// A value, and the error that it may have if it is a float.
 pub type Estimate = (Value, f64);
@@ -33,7 +32,10 @@ pub fn column(
     let mut estimates: Vec<Vec<Estimate>> = calls.iter().map(of_call).collect::<Result<_>>()?;
     let totals: Vec<Option<Total>> = match outline.is_a_call() {
         true => estimates.remove(0).into_iter().map(|it| total(it).ok()).collect(),
-        false => calculate(graph, &outline, &calls, &estimates)?,
+        false => {
+            let rows = Vec::from_iter((0..groups).map(|group| [group; 3]));
+            calculate((graph, &Used::default(), Scope::Vertex), &outline, &calls, &estimates, &rows)?
+        }
     };
     let of_vertex = |group: Option<usize>| match group {
         Some(group) => totals[group].clone().ok_or_else(|| anyhow::anyhow!("{text:?} overflows")),
@@ -42,15 +44,16 @@ pub fn column(
     Ok(Values::Totals(group_of.map(of_vertex).try_collect()?))
 }
 
-/// An expression's value in each group, unless it overflows. Its error is what the errors of its calls can do to it, one at a time.
-fn calculate(
-    graph: &Graph,
+/// An expression's value in each of some `rows`, unless it overflows. Its error is what the errors of its calls can do to it, one at a time.
+pub fn calculate(
+    (graph, used, scope): (&Graph, &Used, Scope),
     outline: &Outline,
     calls: &[Call],
     estimates: &[Vec<Estimate>],
+    rows: &[Row],
 ) -> Result<Vec<Option<Total>>> {
     let evaluate = |moved: usize, sign: f64| -> Result<Vec<Value>> {
-        let mut columns = Used::default();
+        let mut columns = Used(used.0.clone());
         for (number, (call, estimates)) in calls.iter().zip(estimates).enumerate() {
             let value = |(value, error): &Estimate| match value {
                 Value::Float(float) if number == moved && error.is_finite() => {
@@ -58,14 +61,14 @@ fn calculate(
                 }
                 value => value.clone(),
             };
+            let mut column = vec![Value::Null; rows.last().map_or(0, |&[.., last]| last + 1)];
+            rows.iter().zip(estimates).for_each(|(&[.., at], estimate)| column[at] = value(estimate));
             // One more value gives the column its type, even if all others are NULL.
-            columns.0.insert(
-                Outline::name_of(number),
-                estimates.iter().map(value).chain([example(call)?]).collect(),
-            );
+            column.push(example(call)?);
+            columns.0.insert(Outline::name_of(number), column);
         }
-        let expression = outline.over(graph, &columns)?;
-        (0..estimates[0].len()).map(|group| expression.value([group; 3])).collect()
+        let expression = outline.over(graph, &columns, scope)?;
+        rows.iter().map(|&row| expression.value(row)).collect()
     };
     let values = evaluate(0, 0.0)?;
     let mut errors = vec![Some(0.0); values.len()];
@@ -91,7 +94,7 @@ fn example(call: &Call) -> Result<Value> {
     match call.function.as_str() {
         "count" => Ok(Value::Int(0)),
         "sum" => zero(call.argument.width()),
-        "min" | "max" => match call.argument.width() {
+        "min" | "max" | "last" => match call.argument.width() {
             None => Ok(Value::Null),
             Some(Width::Date) => Ok(Value::Date(0)),
             Some(Width::Timestamp) => Ok(Value::Time(0)),
@@ -118,23 +121,19 @@ pub fn total((value, error): Estimate) -> Result<Total> {
     })
 }
 
-fn apply(Call { function, argument, filter }: &Call, rows: Vec<Row>) -> Result<Estimate> {
-    let mut values = Vec::new();
-    for row in rows {
-        let verdict = filter.as_ref().map_or(Ok(Some(true)), |filter| filter.verdict(row))?;
-        values.push(match verdict {
-            Some(true) => argument.value(row)?,
-            Some(false) => Value::Null,
-            None => Value::Overflow,
-        });
+/// The order of two terms of one call.
+pub fn order(a: &Value, b: &Value) -> Ordering {
+    match (a, b) {
+        (Value::Bool(_), _) | (_, Value::Bool(_)) => decimal(a).ok().cmp(&decimal(b).ok()),
+        _ => a.compare(b).ok().flatten().unwrap_or(Ordering::Equal),
     }
+}
+
+fn apply(call @ Call { function, .. }: &Call, rows: Vec<Row>) -> Result<Estimate> {
+    let mut values: Vec<_> = rows.into_iter().map(|row| call.term(row)).try_collect()?;
     values.retain(|value| *value != Value::Null);
     ensure!(!values.contains(&Value::Overflow), "the argument of {function} overflows");
     let count = values.len() as f64;
-    let order = |a: &Value, b: &Value| match (a, b) {
-        (Value::Bool(_), _) | (_, Value::Bool(_)) => decimal(a).ok().cmp(&decimal(b).ok()),
-        _ => a.compare(b).ok().flatten().unwrap_or(Ordering::Equal),
-    };
     let rounded = || Ok::<_, anyhow::Error>(add(&values.iter().map(double).try_collect::<_, Vec<_>, _>()?));
     Ok(match function.as_str() {
         "count" => (Value::Int(values.len() as i64), 0.0),
@@ -152,16 +151,20 @@ fn apply(Call { function, argument, filter }: &Call, rows: Vec<Row>) -> Result<E
 /// The sum of one or more numbers, which is exact unless they are floats.
 pub fn sum(values: &[Value]) -> Result<Estimate> {
     let width = values.iter().filter_map(Width::of).max();
-    if !matches!(width, Some(Width::Integer | Width::Decimal)) {
+    let Some(width @ (Width::Integer | Width::Decimal)) = width else {
         let (sum, error) = add(&values.iter().map(double).try_collect::<_, Vec<_>, _>()?);
         return Ok((Value::Float(sum), error));
-    }
-    let sum: BigDecimal = values.iter().map(decimal).sum::<Result<_>>()?;
-    let value = match width {
-        Some(Width::Integer) => sum.to_plain_string().parse().map_or(Value::Overflow, Value::Int),
-        _ => exact(&sum)?,
     };
-    Ok((value, 0.0))
+    let sum: BigDecimal = values.iter().map(decimal).sum::<Result<_>>()?;
+    Ok((exact_total(&sum, width)?, 0.0))
+}
+
+/// A sum of integers or of decimals as a value, which may be an overflow.
+pub fn exact_total(sum: &BigDecimal, width: Width) -> Result<Value> {
+    match width {
+        Width::Integer => Ok(sum.to_plain_string().parse().map_or(Value::Overflow, Value::Int)),
+        _ => exact(sum),
+    }
 }
 
 /// A sum of floats and its promised error. Adding in a balanced tree keeps the reference's own error far below that.
@@ -170,15 +173,21 @@ fn add(floats: &[f64]) -> (f64, f64) {
     (sum, SUM_ERROR * floats.iter().map(|float| float.abs()).sum::<f64>())
 }
 
-/// By the definition, in units of the largest distance from the mean, so that no square overflows.
+/// By the definition, in units of the largest distance from the mean, so that no square overflows. A distance itself may,
+/// so it is halved.
 fn deviation(floats: &[f64]) -> Estimate {
     let count = floats.len() as f64;
     let mean_of = |floats: &[f64]| add(&Vec::from_iter(floats.iter().map(|float| float / count))).0;
     let mean = mean_of(floats);
-    let distances = Vec::from_iter(floats.iter().map(|float| float - mean));
+    let distances = Vec::from_iter(floats.iter().map(|float| float / 2.0 - mean / 2.0));
     let unit = distances.iter().fold(f64::MIN_POSITIVE, |most, distance| most.max(distance.abs()));
     let (squares, _) = add(&Vec::from_iter(distances.iter().map(|distance| (distance / unit).powi(2))));
-    let deviation = unit * (squares / (count - 1.0)).sqrt();
+    let deviation = unit * (squares / (count - 1.0)).sqrt() * 2.0;
     let size = mean_of(&Vec::from_iter(floats.iter().map(|float| float.abs())));
+    deviation_within(deviation, size)
+}
+
+/// A deviation and its promised error, if its terms have this average `size`.
+pub fn deviation_within(deviation: f64, size: f64) -> Estimate {
     (Value::Float(deviation), 1e-6 * deviation.max(1.0) + 1e-12 * size)
 }

@@ -11,6 +11,7 @@ mod tokens;
 mod values;
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, ensure};
 use rayon::prelude::*;
@@ -19,8 +20,11 @@ pub(crate) use self::arithmetic::{Width, decimal, double, exact};
 pub(crate) use self::values::{Call, Outline};
 use crate::graph::{Graph, Vertex};
 use crate::property::Property;
-use crate::uses::Used;
 use crate::value::Value;
+
+/// Columns by their names, `alias.column`, with a value for every vertex.
+#[derive(Default)]
+pub struct Used(pub(crate) BTreeMap<String, Vec<Value>>);
 
 /// Which orders of its two sides make a comparison true.
 type Comparison = fn(Ordering) -> bool;

@@ -9,10 +9,9 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::arithmetic::Width;
 use super::tokens::{self, Token};
-use super::{Comparison, Expression, Scope, calls, times};
+use super::{Comparison, Expression, Scope, Used, calls, times};
 use crate::graph::Graph;
 use crate::property::Property;
-use crate::uses::Used;
 use crate::value::{Value, parse_time};
 
 /// Deeper nesting than this could exhaust the stack.
@@ -259,6 +258,8 @@ impl<'g> Parser<'g> {
         let reads_row = matches!(self.scope, Scope::Row | Scope::RowAndEnds);
         match name.split_once('.') {
             _ if self.scope == Scope::Vertex => self.vertex_column(name),
+            // It stands for a call of an aggregate.
+            _ if name.starts_with('\0') => Ok(Expression::OfRow(Box::new(self.vertex_column(name)?))),
             Some(("self", name)) if reads_ends => self.vertex_column(name),
             Some(("other", name)) if reads_ends => Ok(Expression::Other(Box::new(self.vertex_column(name)?))),
             _ if reads_row && ["src", "dst"].contains(&name) => {

@@ -3,17 +3,30 @@
 use anyhow::{Context, Result, ensure};
 
 use super::tokens::{self, Token};
-use super::{Expression, Scope, parse};
+use super::{Expression, Row, Scope, Used, parse};
 use crate::graph::Graph;
-use crate::uses::Used;
+use crate::value::Value;
 
-const FUNCTIONS: [&str; 7] = ["count", "sum", "avg", "min", "max", "stddev", "stddev_samp"];
+const FUNCTIONS: [&str; 8] = ["last", "count", "sum", "avg", "min", "max", "stddev", "stddev_samp"];
 
 pub(crate) struct Call<'g> {
     /// In lower case.
     pub function: String,
     pub argument: Expression<'g>,
     pub filter: Option<Expression<'g>>,
+    /// The name after its `OVER`.
+    pub frame: Option<String>,
+}
+
+impl Call<'_> {
+    /// Its argument in a row, or NULL if its filter leaves that out.
+    pub fn term(&self, row: Row) -> Result<Value> {
+        Ok(match self.filter.as_ref().map_or(Ok(Some(true)), |filter| filter.verdict(row))? {
+            Some(true) => self.argument.value(row)?,
+            Some(false) => Value::Null,
+            None => Value::Overflow,
+        })
+    }
 }
 
 /// What is left of a value, in which each call is the column named by its [number](Self::name_of).
@@ -26,6 +39,18 @@ impl Outline {
         text: &str,
         scope: Scope,
     ) -> Result<(Self, Vec<Call<'g>>)> {
+        let (outline, calls) = Self::cut(graph, used, text, scope)?;
+        ensure!(!calls.is_empty(), "{text:?} calls no aggregate function");
+        ensure!(calls.iter().all(|it| it.frame.is_none() && it.function != "last"), "{text:?} needs frames");
+        Ok((outline, calls))
+    }
+
+    /// That of a value of `rows`, whose calls read only a row.
+    pub fn with_frames<'g>(graph: &'g Graph, used: &'g Used, text: &str) -> Result<(Self, Vec<Call<'g>>)> {
+        Self::cut(graph, used, text, Scope::Row)
+    }
+
+    fn cut<'g>(graph: &'g Graph, used: &'g Used, text: &str, scope: Scope) -> Result<(Self, Vec<Call<'g>>)> {
         let tokens = tokens::split(text)?;
         let parse = |tokens: &[Token]| parse::parse_tokens(graph, used, tokens.to_vec(), scope);
         let mut unread = &tokens[..];
@@ -48,10 +73,16 @@ impl Outline {
                 ensure!(inside.first().is_some_and(|first| is(first, "where")), "FILTER needs WHERE");
                 filter = Some(parse(&inside[1..])?);
             }
+            let mut frame = None;
+            if let [over, Token::Word(name) | Token::Quoted(name), rest @ ..] = unread
+                && is(over, "over")
+            {
+                frame = Some(name.clone());
+                unread = rest;
+            }
             outline.push(Token::Quoted(Self::name_of(calls.len())));
-            calls.push(Call { function: function.to_owned(), argument, filter });
+            calls.push(Call { function: function.to_owned(), argument, filter, frame });
         }
-        ensure!(!calls.is_empty(), "{text:?} calls no aggregate function");
         Ok((Self(outline), calls))
     }
 
@@ -65,8 +96,8 @@ impl Outline {
     }
 
     /// It as an expression over the values of its `calls`.
-    pub fn over<'g>(&self, graph: &'g Graph, calls: &'g Used) -> Result<Expression<'g>> {
-        parse::parse_tokens(graph, calls, self.0.clone(), Scope::Vertex)
+    pub fn over<'g>(&self, graph: &'g Graph, calls: &'g Used, scope: Scope) -> Result<Expression<'g>> {
+        parse::parse_tokens(graph, calls, self.0.clone(), scope)
     }
 }
 

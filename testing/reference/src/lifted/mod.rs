@@ -85,8 +85,9 @@ impl Quotient {
                 && job.sources_where.is_none()
                 && job.stop_where.is_none()
                 && job.edge_where.is_none()
+                && !job.drops_isolated()
                 && !job.skips_missing_sources(),
-            "`uses`, `sources_where`, `stop_where`, `edge_where` and skipped sources cannot be checked"
+            "`uses`, `sources_where`, `stop_where`, `edge_where`, `isolated` and skipped sources cannot be checked"
         );
         ensure!(!job.filter.as_deref().is_some_and(filter::may_name_id), "a filter on ids cannot be checked");
         let sources = job.sources.as_ref().map(|ids| ids.iter().map(|id| self.fibre_of_source(id)).collect());

@@ -32,12 +32,13 @@ pub fn prove(source: &Source, jobs: &[Job], folder: &Path) -> Result<Vec<Result<
             || job.stop_where.is_some()
             || job.edge_where.is_some()
             || job.params.get("weight").is_some_and(|weight| !weight.is_null())
+            || job.drops_isolated()
             || job.skips_missing_sources()
             || !job.uses.is_empty()
     };
     if let Some(job) = jobs.iter().find(is_beyond_proof) {
         bail!(
-            "job {:?} has `uses`, `sources_where`, `stop_where`, `edge_where`, `weight` or `missing_sources`, \
+            "job {:?} has `uses`, `sources_where`, `stop_where`, `edge_where`, `isolated`, `weight` or `missing_sources`, \
              which only the whole reference can check",
             job.name
         );

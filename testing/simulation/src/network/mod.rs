@@ -61,6 +61,8 @@ pub struct State {
     pub work: u64,
     /// How many of those frames were repeats.
     pub replayed: u64,
+    /// How many bytes all hosts have sent.
+    pub sent_bytes: u64,
     /// The hosts whose links have a limit, and each limit in bytes a second, each way.
     pub bandwidths: BTreeMap<HostId, f64>,
     /// The bytes a second of each connection by itself. A short message then overtakes a long upload, as it does with TCP.
@@ -123,6 +125,7 @@ impl Network {
             exhausted: BTreeSet::new(),
             work: 0,
             replayed: 0,
+            sent_bytes: 0,
             bandwidths: BTreeMap::new(),
             connection_bandwidth: None,
             pipe_free_at: BTreeMap::new(),
@@ -254,6 +257,7 @@ impl State {
     }
 
     fn write(&mut self, id: PipeId, bytes: &[u8]) {
+        self.sent_bytes += bytes.len() as u64;
         for frame in self.pipe(id).framing.split(bytes) {
             self.send(id, Packet::Data(frame.clone()));
             if self.carries_work(id) && self.pipe(id).framing.remember(frame, id.is_multiple_of(2)) {

@@ -5,8 +5,9 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, bail, ensure};
+use phantom_api as api;
 use phantom_api::ErrorKind::{Busy, Conflict, Lost};
-use phantom_api::{self as api, Export, ExportRequest, JobId, JobState, JobStatus, LoadRequest};
+use phantom_api::{Export, ExportRequest, JobId, JobState, JobStatus, LoadRequest};
 use phantom_format::jobs::Job;
 use phantom_generate::Spec;
 use rand::Rng;
@@ -17,8 +18,8 @@ use tempfile::TempDir;
 use tracing::info;
 
 use super::{GLANCE, PATIENCE, Workload, generated};
+use crate::choice::pick;
 use crate::client::Client;
-use crate::scenario::pick;
 
 const MOST_JOBS: usize = 14;
 /// The vertex column that results are read with.

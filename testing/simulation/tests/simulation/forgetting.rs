@@ -58,6 +58,11 @@ fn so_are_any_number_of_removals() {
 }
 
 #[test]
+fn a_removal_that_no_keeper_has_is_carried_out_but_not_confirmed() {
+    check(phantom_simulation::removal_is_confirmed_without_a_tail, false);
+}
+
+#[test]
 fn a_write_that_was_never_acknowledged_stops_no_coordinator() {
     check(witnesses_of_an_unanswered_batch_return_late, ["job", "later"]);
 }

@@ -12,12 +12,12 @@ use phantom_simulation::{
     keepers_boot_last, keepers_have_other_tails, keepers_lack_the_stamp, keepers_on_bad_disks,
     leader_changes_while_a_write_waits, loss_when_cramped, minority_boots_first,
     most_are_lost_during_a_write, night_storm, node_that_missed_a_batch_boots_first, nodes_boot_late,
-    only_witness_is_away, only_witness_of_an_unanswered_batch_is_away, restless_storm, setbacks_when_starved,
-    slow_nodes_during, sparse_storm, standby_sees_the_store_go_back, store_and_a_node_forget_many_leaders,
-    store_forgets_a_batch, store_forgets_a_restore, store_forgets_large_batches,
-    store_forgets_what_came_before_its_keepers, store_forgets_while_keepers_are_slow,
-    store_goes_back_and_returns, store_keeps_forgetting, store_wanders, storm, structure_storm,
-    tails_are_slow_to_fetch, two_of_four_are_lost, wrong_clocks,
+    only_witness_is_away, only_witness_of_an_unanswered_batch_is_away, restless_storm, segment_storm,
+    setbacks_when_starved, slow_nodes_during, sparse_storm, standby_sees_the_store_go_back,
+    store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
+    store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
+    store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
+    storm, structure_storm, tails_are_slow_to_fetch, two_of_four_are_lost, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -344,6 +344,13 @@ fn every_promise_holds_in_groups_of_unequal_room_and_no_checkpoint_is_refused() 
 }
 
 #[test]
+fn betweenness_runs_where_every_node_has_little_memory() {
+    for seed in [3_100_190, 3_200_030, 3_200_055, 3_200_063] {
+        tally_of(seed..seed + 1, "--cramped", cramped_storm);
+    }
+}
+
+#[test]
 fn no_job_loses_its_checkpoint_with_a_machine_although_its_pass_had_filled_the_memory() {
     let tally = tally_of(0..40, "", loss_when_cramped);
     assert_resumed(&tally, &["bfs", "cc", "kcore", "pagerank", "betweenness"]);
@@ -420,6 +427,41 @@ fn every_promise_holds_for_jobs_that_filter_the_edges_by_their_columns() {
 }
 
 #[test]
+fn every_promise_holds_for_results_with_a_row_for_each_payment() {
+    let tally = tally_of(0..45, "--rows", phantom_simulation::row_storm);
+    assert!(tally.get("answers checked: rows") > 200, "{tally}");
+}
+
+#[test]
+fn a_result_with_a_row_for_each_payment_survives_a_crash_at_any_step() {
+    let tally = at_every_step(Some(0), phantom_simulation::crash_during_rows);
+    assert!(tally.get("answers checked: rows") > 5, "{tally}");
+}
+
+#[test]
+fn every_promise_holds_for_jobs_that_drop_isolated_vertices() {
+    let tally = tally_of(0..45, "--isolated", phantom_simulation::isolation_storm);
+    assert_resumed(&tally, &["pagerank", "kcore", "bfs"]);
+}
+
+#[test]
+fn every_promise_holds_for_questions_about_a_few_accounts() {
+    let tally = tally_of(0..40, "--accounts", phantom_simulation::account_storm);
+    for algorithm in ["bfs", "temporal_reach", "cycles", "degree", "aggregate"] {
+        assert!(tally.get(&format!("answers checked: {algorithm}")) > 40, "{tally}");
+    }
+}
+
+#[test]
+fn a_vertex_its_latest_rows_and_the_leading_rows_of_a_result_are_right_through_any_fault() {
+    let tally = tally_of(0..40, "--questions", phantom_simulation::question_storm);
+    for question in ["vertex", "latest rows", "leading rows"] {
+        assert!(tally.get(&format!("questions answered: {question}")) > 200, "{tally}");
+        assert!(tally.get(&format!("questions answered that a fault held up: {question}")) > 0, "{tally}");
+    }
+}
+
+#[test]
 fn leiden_finds_the_same_communities_in_any_group_and_through_any_fault() {
     let tally = tally_of(0..10, "--communities", phantom_simulation::community_storm);
     assert!(tally.get("answers checked: leiden") > 30, "too few were repeated: {tally}");
@@ -469,9 +511,16 @@ fn the_power_may_fail_at_every_step_of_committing_pieces_and_their_sums() {
 #[test]
 fn nights_that_share_their_rows_and_their_vertex_tables_survive_storms_and_each_others_removal() {
     let tally = tally_of(0..60, "--nights", night_storm);
-    for event in ["nights that carried rows over", "nights whose last night was removed while they loaded"] {
+    for event in ["nights that inherited segments", "nights whose last night was removed while they loaded"] {
         assert!(tally.get(event) >= 20, "{tally}");
     }
+}
+
+#[test]
+fn a_month_of_additions_corrections_removals_and_faults_gives_the_answers_of_fresh_loads() {
+    let tally = tally_of(0..8, "--segments", segment_storm);
+    assert!(tally.get("nights that inherited segments") >= 160, "{tally}");
+    assert!(tally.get("snapshots removed before older ones") >= 20, "{tally}");
 }
 
 #[test]

@@ -9,7 +9,9 @@ impl Rig {
     fn compute(&mut self, seconds: u32, nodes: Range<usize>, cores: f64) {
         for _ in 0..seconds {
             self.wait(1);
-            nodes.clone().for_each(|node| self.tell(node, Report::Processor { used: cores, period: 1.0 }));
+            nodes
+                .clone()
+                .for_each(|node| self.tell(node, Report::Processor { used: cores, sent: 1000, period: 1.0 }));
         }
     }
 }
@@ -37,6 +39,23 @@ fn busy_counts_only_the_batchs_time_and_idle_nodes_too() {
     assert_eq!(report.busy, Some(0.3));
     assert_eq!(report.timeline.busy.first(), Some(&Some(1.0)));
     assert_eq!(report.timeline.busy.last(), Some(&Some(0.125)));
+}
+
+#[test]
+fn a_batch_counts_all_that_is_sent_while_it_runs_alone_even_by_attempts_that_are_lost() {
+    let mut rig = Rig::new(4, None);
+    rig.compute(5, 0..4, 8.0);
+    rig.report.bytes_sent = 10;
+    let first = rig.submit_to("g", vec![lone(0, "ann")], 1);
+    rig.compute(2, 0..4, 8.0);
+    rig.kill(3);
+    rig.compute(10, 0..3, 8.0);
+    let second = rig.submit_to("g", vec![lone(1, "bob")], 1);
+    rig.compute(5, 0..3, 8.0);
+    rig.finish_all();
+    let [first, second] = [first, second].map(|batch| rig.cluster.batch_report(batch).unwrap());
+    assert!((35_000..=38_000).contains(&first.cost.bytes_sent), "{}", first.cost.bytes_sent);
+    assert_eq!((second.cost.bytes_sent, second.message_bytes), (30, 30));
 }
 
 #[test]

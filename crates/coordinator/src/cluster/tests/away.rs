@@ -384,6 +384,6 @@ fn a_new_leader_takes_the_operators_reload_only_once_it_knows_that_the_users_sna
     });
     assert!(tries > Some(0), "{tries:?}");
     rig.wait(60);
-    assert!(rig.cluster.tables.snapshots.named("h-moved-1").is_err());
-    assert_eq!(rig.cluster.tables.snapshots.named("h").unwrap().graph.user.as_deref(), Some("ann"));
+    let namesakes = rig.cluster.tables.snapshots.namesakes("h");
+    assert_eq!(Vec::from_iter(namesakes.map(|it| it.graph.user.as_deref())), [Some("ann")]);
 }

@@ -176,7 +176,7 @@ fn stranded_result() -> Rig {
 fn rows_are_read_on_the_side_of_a_cut_that_has_them() {
     let rig = stranded_result();
     for (graph, side) in [("h", 0..2), ("g", 2..4)] {
-        let (_, routes, _) = crate::edges::locate(rig.cluster.view(), graph, None, None).unwrap();
+        let (_, routes, _) = crate::edges::locate(rig.cluster.view(), graph.into(), None).unwrap();
         let side = Vec::from_iter(side.map(address));
         assert!(routes.iter().all(|route| !route.sources.is_empty()), "{graph}");
         assert!(routes.iter().flat_map(|route| &route.sources).all(|it| side.contains(it)), "{graph}");

@@ -182,7 +182,9 @@ fn memory_that_only_buys_speed_is_granted_unless_other_work_waits_for_it() {
     let spare = |jobs, room| {
         let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room * needs(16).total())));
         rig.submit_to("g", (0..jobs).map(wide).collect(), 1);
-        rig.pass().1[&0].memory - needs(16).total()
+        let order = &rig.pass().1[&0];
+        let jobs = Vec::from_iter(order.jobs.iter());
+        order.memory - config().algorithms.footprint(&jobs, &census(), order.copies, 16).total()
     };
     assert_eq!([spare(1, 4), spare(8, 4), spare(8, 40)], [needs(16).optional, 0, needs(16).optional]);
 }
@@ -192,7 +194,7 @@ fn passes_are_not_cut_where_only_one_fits_at_a_time() {
     let job =
         |seed| json!({"name": format!("w{seed}"), "algorithm": "betweenness", "samples": 9, "seed": seed});
     let first_pass = |room| {
-        let mut rig = Rig::new(2, Some(Shares::limit_for(census().bytes + room)));
+        let mut rig = Rig::new(15, Some(Shares::limit_for(census().bytes + room)));
         rig.submit_to("g", (0..12).map(job).collect(), 1);
         rig.lanes()[0].len()
     };
@@ -347,4 +349,44 @@ fn the_last_turn_is_cut_for_every_idle_group_although_the_others_have_far_longer
     rig.submit_to("large", (0..4).map(|number| equal(number, 500)).collect(), 8);
     rig.submit_to("large", pageranks(16), 8);
     assert_eq!(rig.busy_groups().len(), 8);
+}
+
+#[test]
+fn the_expected_finish_of_a_long_job_follows_the_progress_that_it_reports() {
+    let cycles = json!({"name": "rings", "algorithm": "cycles", "max_length": 4});
+    let ranks = json!({"name": "ranks", "algorithm": "pagerank", "iterations": 97});
+    for (job, quarter_done) in [(cycles, Event::Advanced(0.25)), (ranks, Event::Reached(25))] {
+        let mut rig = Rig::new(2, None);
+        rig.submit(vec![job]);
+        rig.wait(20);
+        rig.tell(0, Report::Run(rig.pass().0, quarter_done));
+        assert!((55.0..65.0).contains(&rig.seconds_left().unwrap()), "{:?}", rig.seconds_left());
+    }
+}
+
+#[test]
+fn a_job_is_expected_to_take_as_long_as_it_did_on_the_last_night_although_its_filter_has_moved_on() {
+    let mut rig = Rig::with_large_snapshot(4, None);
+    let job =
+        |night: u64| json!({"name": "rings", "algorithm": "triangles", "where": format!("id > {night}")});
+    rig.submit_to("large", vec![job(1)], 1);
+    assert!(rig.seconds_left().unwrap() < 50.0);
+    rig.wait(200);
+    rig.finish();
+    rig.begin(&load_request("next", "next", 2000, None)).unwrap();
+    rig.submit_to("next", vec![job(2)], 1);
+    assert!((180.0..220.0).contains(&rig.seconds_left().unwrap()), "{:?}", rig.seconds_left());
+}
+
+#[test]
+fn a_pass_takes_a_whole_round_of_sources_and_leaves_no_sliver_behind() {
+    let sizes = |jobs: Vec<Value>| {
+        let mut rig = Rig::with_large_snapshot(4, None);
+        rig.submit_to("large", jobs, 1);
+        Vec::from_iter(rig.lanes().iter().map(Vec::len))
+    };
+    let job =
+        |seed| json!({"name": format!("w{seed}"), "algorithm": "betweenness", "samples": 8, "seed": seed});
+    assert_eq!(sizes((0..14).map(job).collect()), [6, 8]);
+    assert_eq!(sizes(pageranks(36)), [16, 20]);
 }

@@ -92,6 +92,20 @@ fn nodes_on_one_host_form_no_groups_unless_they_are_asked_to() {
 }
 
 #[test]
+fn of_many_nodes_on_one_host_only_enough_to_fill_its_cores_and_hold_the_graph_run_a_batch() {
+    let nodes_at_work = |memory, groups| {
+        let mut rig = Rig::with_large_snapshot(96, memory);
+        (rig.cores, rig.host_cores) = (vec![1; 96], 8);
+        rig.move_to_one_host("127.0.0.1:");
+        rig.submit_to("large", pageranks(40), groups);
+        Vec::from_iter(rig.busy_groups().iter().map(Vec::len))
+    };
+    assert!(matches!(nodes_at_work(None, 0)[..], [8 | 16]), "{:?}", nodes_at_work(None, 0));
+    assert!(matches!(nodes_at_work(Some(GIB), 0)[..], [32..=96]), "{:?}", nodes_at_work(Some(GIB), 0));
+    assert!(matches!(nodes_at_work(None, 1)[..], [90..=96]));
+}
+
+#[test]
 fn links_that_are_measured_to_be_fast_are_not_worth_avoiding() {
     let groups = |link_speed| {
         let mut rig = Rig::with_links(8, link_speed);
@@ -179,7 +193,7 @@ fn more_groups_are_not_formed_once_forming_has_been_seen_to_take_long() {
         rig.submit_to("large", pageranks(400), 0);
         rig.group_sizes().len()
     };
-    assert_eq!([5, 100, 110].map(groups), [8, 8, 2]);
+    assert_eq!([5, 80, 110].map(groups), [8, 8, 2]);
 }
 
 #[test]

@@ -68,7 +68,7 @@ fn a_load_takes_no_name_from_a_user_while_no_node_is_up() {
     let mut rig = on_old_catalogue();
     let outcome = rig.begin(&load_request("second", "theirs", 1000, None));
     assert_eq!(outcome.map_err(|error| error.kind), Err(ErrorKind::Unavailable));
-    assert!(rig.cluster.tables.snapshots.named("theirs").is_ok());
+    assert!(rig.cluster.tables.snapshots.namesakes("theirs").any(|it| it.may_be_taken_for_operators()));
 }
 
 #[test]

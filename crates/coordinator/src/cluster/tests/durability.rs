@@ -96,7 +96,7 @@ fn a_silent_machines_ids_do_not_count_again_when_another_fault_interrupts_the_wo
     let ids = rig.cluster.tables.snapshots.named("g").unwrap().id().ids();
     let is_durable = |rig: &Rig| rig.cluster.replication.is_durable(ids, &rig.cluster.members);
     let silent = rig.cluster.members.ring().nodes()[3];
-    rig.cluster.members.bypass([silent].into());
+    rig.cluster.members.bypass(vec![silent]);
     rig.kill(0);
     rig.start(0);
     rig.hush(3..4, 2);

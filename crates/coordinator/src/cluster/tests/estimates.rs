@@ -12,7 +12,8 @@ impl Rig {
 
     fn estimate_on(&self, graph: &str, job: &Value, nodes: Option<u32>) -> Estimate {
         let used = crate::admission::ids_used_by(std::slice::from_ref(job));
-        let (up, stored) = snapshots::sizing_of(self.cluster.view(), Some(graph), None, &used).unwrap();
+        let (up, stored) =
+            snapshots::sizing_of(self.cluster.view(), Some(graph.into()), None, &used).unwrap();
         let request = EstimateRequest { nodes, jobs: vec![job.clone()], ..EstimateRequest::default() };
         crate::sizing::estimate_on(request, stored, up, config().algorithms).unwrap()
     }

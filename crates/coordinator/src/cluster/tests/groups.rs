@@ -109,7 +109,7 @@ fn more_groups_than_nodes_are_as_many_as_there_can_be() {
     rig.finish_all();
     let report = rig.cluster.batch_report(batch).unwrap();
     assert_eq!((report.done, report.groups), (48, 3));
-    assert_eq!(report.cost.bytes_sent, 3 * FETCHED_BYTES);
+    assert_eq!(report.message_bytes, 3 * FETCHED_BYTES);
 }
 
 #[test]
@@ -265,6 +265,7 @@ fn a_pass_whose_checkpoint_is_too_wide_for_one_group_resumes_in_another_and_diss
         }
         let (small_run, small) = rig.pass_on(0);
         let (run, lost) = rig.pass_on(7);
+        let saved_pieces = lost[&7].jobs.len();
         limits_tried += 1;
         let others = std::mem::replace(&mut rig.passes, BTreeMap::from([(run, lost)]));
         rig.checkpoint(5, 5..8);
@@ -273,9 +274,9 @@ fn a_pass_whose_checkpoint_is_too_wide_for_one_group_resumes_in_another_and_diss
         small.iter().for_each(|(&node, order)| rig.finish_on(node, small_run, order));
         let layouts = Vec::from_iter([small[&0].layout, rig.pass_on(2).1[&2].layout]);
 
-        // The group may also run a piece that has no checkpoint.
-        let mut expected = vec![0; rig.passes.values().filter(|members| members.contains_key(&7)).count()];
-        expected.push(5);
+        // The group may also run pieces that have no checkpoint.
+        let unsaved = rig.passes.values().filter_map(|members| members.get(&7)).map(|order| order.jobs.len());
+        let expected = [vec![0; unsaved.sum()], vec![5; saved_pieces]].concat();
         rig.kill(7);
         rig.wait(2);
         rig.finish_all();

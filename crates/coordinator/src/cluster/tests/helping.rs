@@ -142,6 +142,24 @@ fn a_pass_is_moved_to_a_larger_group_that_is_idle_only_if_that_is_much_quicker()
 }
 
 #[test]
+fn a_job_of_rows_is_not_moved_although_another_as_long_is() {
+    let moves = |job: &dyn Fn(u64) -> Value| {
+        let mut rig = Rig::with_links(3, 1e11);
+        rig.measure_sums(0.0);
+        rig.submit_to("large", vec![job(1), job(0)], 2);
+        assert_eq!(rig.pass_on(0).1[&0].jobs[0].name, "a0");
+        rig.act(|cluster| cluster.cancel(JobId(3))).unwrap();
+        rig.job(4).moves
+    };
+    let rows = |number: u64| {
+        let frames =
+            Value::from_iter((0..8).map(|at| (at.to_string(), json!({"of": "pair", "window": number}))));
+        json!({"name": format!("a{number}"), "algorithm": "rows", "time": "src", "frames": frames})
+    };
+    assert_eq!([moves(&|number| alone(number, 72.0)), moves(&rows)], [1, 0]);
+}
+
+#[test]
 fn a_job_is_taken_back_only_a_few_times() {
     let mut rig = Rig::with_large_snapshot(2, None);
     rig.move_to_one_host("127.0.0.1:");

@@ -1,6 +1,6 @@
 //! Names and keys never come to stand for other data.
 
-use api::ErrorKind::Conflict;
+use api::ErrorKind::{Conflict, NotFound};
 
 use super::*;
 
@@ -17,6 +17,7 @@ fn snapshot_lost() -> Rig {
 #[test]
 fn a_user_cannot_replace_a_lost_snapshot_of_the_operators() {
     let mut rig = snapshot_lost();
+    rig.grant("g", "eve", &[]);
     assert_eq!(rig.begin(&load_request("k", "g", 1000, Some("eve"))).unwrap_err().kind, Conflict);
     rig.begin(&load_request("k", "g", 1000, None)).unwrap();
     assert!(!rig.cluster.graphs()[0].lost);
@@ -70,59 +71,13 @@ fn a_batch_runs_on_another_users_snapshot_only_if_it_names_that_user() {
         };
         for user in [None, Some("ann")] {
             assert_eq!(submit("night", user, None), Err(Conflict));
-            assert_eq!(submit("night", user, Some("bob")), Err(Conflict));
+            assert_eq!(submit("night", user, Some("bob")), Err(NotFound));
             assert_eq!(submit("night", user, Some("eve")), Ok(()));
             assert_eq!(submit("g", user, None), Ok(()));
-            assert_eq!(submit("g", user, Some("eve")), Err(Conflict));
+            assert_eq!(submit("g", user, Some("eve")), Err(NotFound));
         }
         assert_eq!(submit("night", Some("eve"), None), Ok(()));
     }
-}
-
-#[test]
-fn a_user_who_takes_a_name_first_neither_stops_the_operators_load_nor_loses_a_snapshot() {
-    let mut rig = Rig::new(2, None);
-    let eves = load_request("k", "night", 1000, Some("eve"));
-    rig.begin(&eves).unwrap();
-    let of_eve = |rig: &mut Rig, graph: &str| Submission {
-        graph: graph.into(),
-        user: Some("eve".into()),
-        ..rig.submission(vec![lone(0, "eve")])
-    };
-    let first = of_eve(&mut rig, "night");
-    let batch = rig.act(|cluster| cluster.submit(first.clone())).unwrap();
-    let her_snapshot = rig.cluster.view().tables.snapshots.named("night").unwrap().id();
-
-    rig.begin(&load_request("operator", "night", 2000, None)).unwrap();
-    rig.hand_over();
-    let owners = Vec::from_iter(rig.cluster.graphs().into_iter().map(|graph| (graph.name, graph.user)));
-    assert_eq!(owners[1..], [("night-moved-1".into(), Some("eve".into())), ("night".into(), None)]);
-    rig.submit_to("night", vec![lone(0, "ann")], 0);
-
-    // Her jobs stay on her data, and no new one is given the operator's in silence.
-    assert_eq!(rig.act(|cluster| cluster.submit(first)).unwrap(), batch);
-    rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
-    rig.act(|cluster| cluster.rerun(JobId(1))).unwrap();
-    assert_eq!(rig.cluster.view().tables.jobs[JobId(1)].snapshot, her_snapshot);
-    let [stale, renamed] =
-        ["night", "night-moved-1"].map(|graph| Submission { key: graph.into(), ..of_eve(&mut rig, graph) });
-    assert!(rig.act(|cluster| cluster.submit(stale)).unwrap_err().message.contains("night-moved-1"));
-    rig.act(|cluster| cluster.submit(renamed)).unwrap();
-    for user in [None, Some("eve")] {
-        assert_eq!(rig.begin(&load_request("again", "night", 1000, user)).unwrap_err().kind, Conflict);
-    }
-}
-
-#[test]
-fn a_users_load_gives_its_name_up_to_the_operators_alone() {
-    let mut rig = Rig::new(2, None);
-    rig.loads_hang = true;
-    let eves = load_request("k", "night", 1000, Some("eve"));
-    rig.begin(&eves).unwrap();
-    assert_eq!(rig.begin(&load_request("ann", "night", 1000, Some("ann"))).unwrap_err().kind, Conflict);
-    rig.begin(&load_request("operator", "night", 2000, None)).unwrap();
-    assert!(rig.cluster.load_status(&eves).unwrap_err().message.contains("has taken the name"));
-    assert_eq!(rig.cluster.view().loads.named("night").unwrap().user, None);
 }
 
 #[test]
@@ -155,7 +110,7 @@ fn a_job_is_not_rerun_on_a_snapshot_that_another_user_loaded() {
     rig.act(|cluster| cluster.cancel(JobId(1))).unwrap();
     rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
     rig.begin(&load_request("k", "g", 1000, Some("eve"))).unwrap();
-    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(1))).unwrap_err().kind, Conflict);
+    assert_eq!(rig.act(|cluster| cluster.rerun(JobId(1))).unwrap_err().kind, NotFound);
 }
 
 #[test]

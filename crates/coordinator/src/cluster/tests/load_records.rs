@@ -60,7 +60,9 @@ fn a_load_ends_if_its_client_is_refused_or_stays_away() {
 #[test]
 fn a_load_outlasts_both_its_leader_and_its_client() {
     let (_file, of_files) = some_file();
-    for request in [load_request("own", "h", 1000, None), of_files] {
+    for request in
+        [load_request("own", "h", 1000, None), of_files, load_request("hers", "h", 1000, Some("ann"))]
+    {
         let mut rig = Rig::awaiting(&request);
         rig.hand_over();
         assert_eq!(rig.job(1).state, JobState::Queued);
@@ -77,11 +79,12 @@ fn a_load_outlasts_both_its_leader_and_its_client() {
 }
 
 #[test]
-fn no_leader_asks_for_a_users_load_whose_paths_it_has_not_checked() {
+fn a_users_load_is_asked_for_again_as_that_users_so_that_its_paths_are_checked() {
     let mut rig = Rig::new(3, None);
     rig.loads_hang = true;
     rig.begin(&load_request("own", "h", 1000, Some("ann"))).unwrap();
     rig.hand_over();
     rig.wait(100);
-    assert_eq!((listed(&rig), rig.cluster.abandoned_loads().len()), (1, 0));
+    let users = Vec::from_iter(rig.cluster.abandoned_loads().into_iter().map(|request| request.load.user));
+    assert_eq!((listed(&rig), users), (1, vec![Some("ann".into())]));
 }

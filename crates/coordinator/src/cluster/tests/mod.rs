@@ -9,8 +9,10 @@ mod away;
 mod backfill;
 mod bad_disks;
 mod bounds;
+mod bypass;
 mod calls;
 mod certainty;
+mod chains;
 mod commands;
 mod commits;
 mod contest;
@@ -28,9 +30,9 @@ mod early_jobs;
 mod errands;
 mod estimates;
 mod exports;
+mod finishes;
 mod grants;
 mod groups;
-mod hedge;
 mod helping;
 mod history;
 mod holdups;
@@ -38,11 +40,13 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod load_records;
+mod long_queues;
 mod losses;
 mod lost_catalogue;
 mod misfits;
 mod modelled;
 mod moves;
+mod names;
 mod narrowing;
 mod nights;
 mod outages;
@@ -61,6 +65,7 @@ mod repeated_loads;
 mod restarts;
 mod restores;
 mod runs;
+mod seats;
 mod set_aside;
 mod setbacks;
 mod shares;
@@ -69,6 +74,8 @@ mod sitting_out;
 mod slow;
 mod sources;
 mod splits;
+mod stolen;
+mod stolen_nights;
 mod tally;
 mod turns;
 mod upgrades;
@@ -100,6 +107,7 @@ use serde_json::{Value, json};
 
 use super::{Access, Cluster};
 use crate::Config;
+use crate::ids::Name;
 use crate::ids::SessionId;
 use crate::scheduler::Decision;
 use crate::source::Request;
@@ -137,6 +145,7 @@ fn config() -> Config {
         longest_absence: crate::LONGEST_ABSENCE,
         founding_wait: Duration::ZERO,
         abandoned_term: 0,
+        load_roots: Vec::new(),
         is_restless: false,
         checks_invariants: true,
         seed: 1,
@@ -192,12 +201,20 @@ struct Rig {
     held_repairs: Option<Vec<(usize, RepairTask)>>,
     /// While this is set, the reports of layouts that are built are kept in it.
     held_builds: Option<Vec<(usize, Report)>>,
+    /// The seat that each node was last given, and whether it has been told to keep its part.
+    seats: BTreeMap<usize, (phantom_protocol::Peers, bool)>,
+    /// The nodes that have been told to prepare a seat, each with its rank.
+    prepared: Vec<(usize, usize)>,
     /// What they say that their links carry, in bytes a second.
     link_speed: Option<f64>,
     /// The attempts at loads that hang, with each member's order.
     loads: BTreeMap<RunId, BTreeMap<usize, Load>>,
     /// How many cores each node has.
     cores: Vec<usize>,
+    /// How many they say that their hosts have, if any.
+    host_cores: usize,
+    /// The share of its time that each says it has just lost to its host.
+    stolen: Vec<f64>,
     /// The rack that each node names when it next starts.
     racks: Vec<usize>,
     /// The nodes that say then that they are on spot machines.
@@ -260,9 +277,13 @@ impl Rig {
             loads_hang: false,
             held_repairs: None,
             held_builds: None,
+            seats: BTreeMap::new(),
+            prepared: Vec::new(),
             link_speed: None,
             loads: BTreeMap::new(),
             cores: vec![8; nodes],
+            host_cores: 0,
+            stolen: Vec::new(),
             racks: Vec::new(),
             spots: 0..0,
             silent: 0..0,
@@ -327,6 +348,7 @@ impl Rig {
     }
 
     fn start(&mut self, node: usize) {
+        self.seats.remove(&node);
         self.greet(node, self.hello(node));
     }
 
@@ -410,7 +432,8 @@ impl Rig {
 
     /// Submits a batch for so many groups. With 0 the scheduler chooses.
     fn submit_to(&mut self, graph: &str, jobs: Vec<Value>, groups: u32) -> api::BatchId {
-        let loaded_by = self.cluster.loads.named(graph).and_then(|load| load.user.clone());
+        let loaded_by =
+            self.cluster.loads.iter().find(|load| load.name == graph).and_then(|load| load.user.clone());
         let submission = Submission {
             graph: graph.into(),
             loaded_by,

@@ -120,6 +120,12 @@ fn each_false_alarm_at_least_doubles_the_patience() {
     });
     // A tenth of the time that passes is forgotten.
     assert!(borne[0] == 8 && borne[2] >= 16 && borne[3] >= 29, "{borne:?}");
+    assert!(borne.is_sorted(), "{borne:?}");
+
+    // It does not last once the work is saved and the alarms are long past.
+    rig.wait(10 * 4 * borne[3]);
+    rig.checkpoint(1, 0..6);
+    assert_eq!(rig.seconds_borne(2, 0), 8);
 }
 
 #[test]

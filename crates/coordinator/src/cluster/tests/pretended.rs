@@ -6,6 +6,9 @@ use super::*;
 
 impl Rig {
     pub(super) fn obey(&mut self, node: usize, order: Order) -> Option<Report> {
+        if let Order::Load(_, load) = &order {
+            self.seats.insert(node, (load.peers.clone(), false));
+        }
         match order {
             Order::Load(run, load) if !self.loads_hang => return Some(self.finish_load(run, &load)),
             Order::Load(run, load) => drop(self.loads.entry(run).or_default().insert(node, load)),
@@ -16,9 +19,19 @@ impl Rig {
             Order::Build(run, build) => {
                 let census = self.realistic_census(&build.peers).unwrap_or(self.census);
                 let built = Report::Run(run, Event::Built(census, FETCHED_BYTES));
-                let Some(held) = &mut self.held_builds else { return Some(built) };
+                let last = self.seats.insert(node, (build.peers.clone(), false));
+                let has_it =
+                    last.is_some_and(|(peers, is_kept)| is_kept && peers.has_same_seat(&build.peers));
+                let Some(held) = self.held_builds.as_mut().filter(|_| !has_it) else { return Some(built) };
                 held.push((node, built));
             }
+            Order::KeepSeat(run) => {
+                let is_its_own = |(other, it): &(usize, Report)| {
+                    *other == node && matches!(it, Report::Run(of, _) if *of == run)
+                };
+                self.seats.get_mut(&node)?.1 = !self.held_builds.iter().flatten().any(is_its_own);
+            }
+            Order::PrepareSeat(_, build) => self.prepared.push((node, build.peers.rank)),
             Order::Pass(run, pass) => drop(self.passes.entry(run).or_default().insert(node, pass)),
             Order::Reroute(run, version, routes) => {
                 self.versions.insert(run, version);
@@ -98,7 +111,13 @@ impl Rig {
     pub(super) fn summary(&self, load: &Load) -> Option<Summary> {
         let shard = ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
         let shards = vec![shard; load.peers.ranks.len()];
-        let summary = Summary { shards, edges: self.edges, vertices: self.edges / 20, ..Summary::default() };
+        let summary = Summary {
+            shards,
+            edges: self.edges,
+            vertices: self.edges / 20,
+            by_community: self.is_lifted,
+            ..Summary::default()
+        };
         (load.peers.rank == 0).then_some(summary)
     }
 
@@ -126,7 +145,16 @@ impl Rig {
         let disk = if self.hung.contains(&node) { DiskState::Hung } else { DiskState::Answering };
         let free_space =
             self.full.contains(&node).then_some(phantom_storage::FreeSpace { device: 0, bytes: 0 });
-        Vitals { cores: self.cores_of(node), disk, free_space, clock: self.now, ..Vitals::default() }
+        let stolen = self.stolen.get(node).copied();
+        Vitals {
+            cores: self.cores_of(node),
+            stolen,
+            host_cores: self.host_cores,
+            disk,
+            free_space,
+            clock: self.now,
+            ..Vitals::default()
+        }
     }
 
     pub(super) fn cores_of(&self, node: usize) -> usize {
@@ -175,6 +203,7 @@ impl Rig {
             drained_at: None,
             crash: None,
             is_disk_hung: false,
+            seats: Vec::new(),
             stock,
         }
     }

@@ -362,7 +362,14 @@ fn the_ids_of_a_removed_snapshot_count_for_as_long_as_a_result_keeps_them() {
     let mut rig = Rig::new(2, None);
     rig.begin(&load_request("k", "own", 1000, Some("eve"))).unwrap();
     let used = |rig: &Rig| rig.cluster.quota(Some("eve")).used[&Resource::StoredBytes];
-    let ids = 8 * rig.cluster.tables.snapshots.named("own").unwrap().shape.vertices();
+    let ids = 8 * rig
+        .cluster
+        .tables
+        .snapshots
+        .named(Name { loader: Some("eve"), text: "own" })
+        .unwrap()
+        .shape
+        .vertices();
     let submission = rig.submission(vec![lone(0, "eve")]);
     let submission = Submission { graph: "own".into(), user: Some("eve".into()), ..submission };
     rig.act(|cluster| cluster.submit(submission)).unwrap();
@@ -379,7 +386,14 @@ fn another_users_result_does_not_keep_a_removed_snapshot_on_its_owners_quota() {
     rig.grant("own", "eve", &[]);
     rig.begin(&load_request("k", "own", 1000, Some("ann"))).unwrap();
     let used = |rig: &Rig, user| rig.cluster.quota(Some(user)).used[&Resource::StoredBytes];
-    let ids = 8 * rig.cluster.tables.snapshots.named("own").unwrap().shape.vertices();
+    let ids = 8 * rig
+        .cluster
+        .tables
+        .snapshots
+        .named(Name { loader: Some("ann"), text: "own" })
+        .unwrap()
+        .shape
+        .vertices();
     let submission = Submission {
         graph: "own".into(),
         loaded_by: Some("ann".into()),

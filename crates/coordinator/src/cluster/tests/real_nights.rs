@@ -9,18 +9,27 @@ use super::groups::GIB;
 use super::modelled::{Modelled, Size};
 use super::*;
 
-const TENTH: Size =
-    Size { nodes: 16, edges: 5_650_000_000, memory: 25 * GIB, link: 160e6, share_of_slots: 1.22 };
-const REAL: Size =
-    Size { nodes: 128, edges: 56_500_000_000, memory: 24 * GIB, link: 160e6, share_of_slots: 1.0 };
+pub const TENTH: Size = Size {
+    nodes: 16,
+    edges: 5_650_000_000,
+    memory: 25 * GIB,
+    link: 160e6,
+    share_of_slots: 1.22,
+    cores: 8,
+    lag: 0.0,
+    has_wide_rounds: false,
+    stolen: None,
+};
+pub const REAL: Size =
+    Size { nodes: 128, edges: 56_500_000_000, memory: 24 * GIB, share_of_slots: 1.0, ..TENTH };
 
-fn jobs(seed: u64) -> Vec<Value> {
+pub fn jobs(seed: u64) -> Vec<Value> {
     let spec = Spec { seed, ..Spec::new(Model::Lifted, 6_000_000_000) };
     spec.night(Night::Standard).unwrap().iter().map(|job| serde_json::to_value(job).unwrap()).collect()
 }
 
 /// A night that has been submitted as one batch, for so many groups.
-fn night(size: Size, seed: u64, groups: u32) -> Modelled {
+pub fn night(size: Size, seed: u64, groups: u32) -> Modelled {
     let mut night = Modelled::new(size);
     night.rig.submit_to("large", jobs(seed), groups);
     night.end_load();
@@ -46,13 +55,14 @@ fn night_by_user(size: Size, seed: u64, is_after_load: bool) -> Modelled {
 }
 
 /// One machine falls silent at the first of these seconds, and another becomes slow at the second.
-fn with_faults(mut night: Modelled, [lost, slowed]: [u64; 2]) -> Modelled {
+pub fn with_faults(mut night: Modelled, [lost, slowed]: [u64; 2]) -> Modelled {
     for second in 0..=lost.max(slowed) {
         if second == lost {
             night.rig.silent = 5..6;
         }
         if second == slowed {
-            *night.rig.cores.last_mut().unwrap() = 1;
+            // The last machines are spares.
+            night.rig.cores[100] = 1;
         }
         night.work(1);
     }
@@ -66,13 +76,13 @@ impl Modelled {
         running.map(|run| run.algorithm.as_str()).collect()
     }
 
-    fn smallest_group(&self) -> usize {
+    pub fn smallest_group(&self) -> usize {
         self.runs.values().map(|run| run.nodes.len()).min().unwrap()
     }
 }
 
 #[test]
-fn at_a_tenth_pagerank_runs_beside_betweenness_whose_turns_are_full_and_the_forecast_holds() {
+fn at_a_tenth_pagerank_runs_beside_betweenness_in_wide_rounds_and_the_forecast_holds() {
     let mut night = night(TENTH, 0, 0);
     let end = night.finish();
     let has_both =
@@ -81,11 +91,12 @@ fn at_a_tenth_pagerank_runs_beside_betweenness_whose_turns_are_full_and_the_fore
 
     let betweenness = night.runs.values().filter(|run| run.algorithm == "betweenness");
     let sources: usize = betweenness.clone().map(|run| run.lanes).sum();
+    assert!(sources >= 40 * betweenness.clone().count(), "{night}");
     let lanes: usize = betweenness.map(|run| run.lanes.next_multiple_of(run.width)).sum();
     assert!(sources * 100 >= lanes * 85, "{night}");
 
     for second in [0, end / 4, end / 2] {
-        let share = (night.forecasts[second as usize] - second as f64) / (end - second) as f64;
+        let share = night.forecast_at(second);
         assert!(
             (0.7..1.3).contains(&share),
             "at second {second}, {share} of the time that was left was expected"
@@ -104,11 +115,11 @@ fn at_a_tenth_forty_users_batches_end_about_as_soon_as_one() {
 
 #[test]
 fn at_the_real_size_several_narrower_passes_keep_the_links_busy_in_one_group() {
-    let mut night = night(REAL, 0, 0);
+    let mut night = night(Size { has_wide_rounds: true, ..REAL }, 0, 0);
     let end = night.finish();
     let sending = night.runs.values().map(|run| run.bytes).sum::<f64>() / REAL.link;
     assert!(sending > 0.57 * end as f64, "the links were busy for {sending} s of {end}:\n{night}");
-    assert_eq!(night.smallest_group(), 128);
+    assert_eq!(night.smallest_group(), 126);
 }
 
 #[test]
@@ -129,7 +140,7 @@ fn nodes_as_full_as_the_real_sizes_stay_in_one_group_however_slow_their_links_ar
         night.rig.submit_to("large", jobs(0), 0);
         night.end_load();
         night.work(120);
-        assert_eq!(night.smallest_group(), size.nodes, "{night}");
+        assert_eq!(night.smallest_group(), size.nodes - size.nodes / 64, "{night}");
         assert!(night.running_at(30).len() >= 3, "{night}");
     }
 }

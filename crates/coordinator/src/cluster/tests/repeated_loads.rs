@@ -147,6 +147,7 @@ fn a_repeat_follows_a_load_that_still_runs_and_is_cancelled_with_it() {
     }
     assert_eq!(rig.cluster.load_statuses().len(), 1);
     assert_eq!(rig.ask_for_load(&load_request("three", "h", 2000, None)).unwrap_err().kind, Conflict);
+    rig.grant("h", "eve", &[]);
     assert_eq!(rig.ask_for_load(&load_request("four", "h", 1000, Some("eve"))).unwrap_err().kind, Conflict);
 
     rig.act(|cluster| cluster.cancel_load("h", None)).unwrap();

@@ -1,7 +1,6 @@
 //! Work goes on during a rolling restart.
 
 use super::*;
-use crate::membership::Standing;
 
 const NODES: usize = 24;
 /// Longer than a restart, which takes one.
@@ -107,6 +106,22 @@ fn a_node_that_is_held_back_says_why_and_is_up_as_soon_as_the_work_has_ended() {
 }
 
 #[test]
+fn a_node_that_is_held_back_is_joining_and_computes_and_is_up_after_one_short_turn() {
+    let mut night = Night::new();
+    let node = night.restart_until_one_is_held_back();
+    let mut has_computed = false;
+    // Its part of the layout, a turn as long as that and the restart, and a checkpoint, each to the next second.
+    for _ in 0..(SECONDS_TO_BUILD + 1) + (SECONDS_TO_BUILD + 3) + 2 {
+        if !night.is_up(node) {
+            assert_eq!(night.rig.cluster.status().nodes[node].state, api::ProcessState::Joining);
+            has_computed |= night.rig.passes.values().any(|members| members.contains_key(&node));
+            night.wait_a_second();
+        }
+    }
+    assert!(night.is_up(node) && has_computed);
+}
+
+#[test]
 fn no_node_is_held_back_for_long_though_the_work_gets_nowhere() {
     let mut night = Night::new();
     let node = night.restart_until_one_is_held_back();
@@ -120,5 +135,5 @@ fn nodes_that_were_stopped_together_are_not_held_back() {
     (0..3).for_each(|node| night.stop(node));
     night.rig.wait(10);
     (0..3).for_each(|node| night.rig.start(node));
-    assert_eq!(night.rig.cluster.members.roster().whose(|it| it == Standing::Seated).count(), NODES);
+    assert!((0..NODES).all(|node| night.is_up(node)));
 }

@@ -233,18 +233,47 @@ fn nodes_that_share_a_disk_share_its_room() {
     assert_eq!(copies_on_small_disks([0, 0, 0]), 3);
 }
 
-/// An open bug: see `journal/bugs/full-disks-fail-a-sound-job.md`.
-#[test]
-#[should_panic = "it has not waited for room"]
-fn a_job_waits_while_another_program_has_filled_every_disk() {
-    let mut rig = Rig::new(2, None);
+fn report_room(rig: &mut Rig, nodes: usize, bytes: u64) {
+    for node in 0..nodes {
+        let free_space = Some(phantom_storage::FreeSpace { device: 0, bytes });
+        rig.tell(node, Report::Heartbeat(Vitals { free_space, ..rig.vitals(node) }));
+    }
+}
+
+/// For ten minutes every attempt at a job meets a full disk. Between attempts each disk has so many bytes free.
+fn job_on_disks_that_fill(nodes: usize, bytes: u64) -> Rig {
+    let mut rig = Rig::new(nodes, None);
     rig.submit(vec![lone(0, "a")]);
     assert_eq!(rig.job(1).state, JobState::Running);
+    report_room(&mut rig, nodes, bytes);
     for second in 0..600 {
         if !rig.passes.is_empty() {
-            rig.fail(second % 2, Fault::Disk(address(second % 2), "the disk is full".into()));
+            let members = Vec::from_iter(rig.pass().1.into_keys());
+            let node = members[second % members.len()];
+            rig.fail(node, Fault::Disk(address(node), "the disk is full".into()));
         }
         rig.wait(1);
     }
-    assert_ne!(rig.job(1).state, JobState::Failed, "it has not waited for room");
+    rig
+}
+
+#[test]
+fn a_job_waits_while_another_program_has_filled_every_disk() {
+    for nodes in [2, 3, 12] {
+        let mut rig = job_on_disks_that_fill(nodes, 0);
+        assert_eq!(rig.job(1).state, JobState::Queued, "it has not waited for room");
+        assert!(rig.job(1).error.unwrap().contains("the disk is full"));
+        report_room(&mut rig, nodes, 1 << 30);
+        rig.wait(1);
+        rig.finish();
+        rig.wait(30);
+        assert_eq!(rig.job(1).state, JobState::Done);
+    }
+}
+
+#[test]
+fn a_job_that_itself_fills_every_disk_fails() {
+    let rig = job_on_disks_that_fill(2, 1 << 30);
+    assert_eq!(rig.job(1).state, JobState::Failed);
+    assert!(rig.job(1).error.unwrap().contains("the disk is full"));
 }

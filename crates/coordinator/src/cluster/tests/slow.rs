@@ -6,7 +6,7 @@ use rand::{Rng, SeedableRng};
 use super::*;
 
 impl Rig {
-    fn slow_down(&mut self, node: usize) {
+    pub(super) fn slow_down(&mut self, node: usize) {
         self.cores[node] = 1;
         self.wait(4);
     }

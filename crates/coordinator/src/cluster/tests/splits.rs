@@ -1,6 +1,6 @@
 //! What attempts, leaders and snapshots share: the splits of vertex tables, and a snapshot that lacks only its layout.
 
-use phantom_protocol::StoredSplit;
+use phantom_protocol::{Found, Sought, StoredSplit};
 
 use super::*;
 
@@ -21,6 +21,25 @@ impl Rig {
         self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas)));
         self.wait(1);
         split.object()
+    }
+
+    /// Begins a load whose nodes store their ids, and then hang.
+    fn number(&mut self, name: &str) -> RunId {
+        self.loads_hang = true;
+        self.begin(&request(name, None)).unwrap();
+        self.store_ids()
+    }
+
+    fn store_ids(&mut self) -> RunId {
+        let (run, orders) = self.latest_attempt();
+        for (&node, order) in &orders {
+            self.store(run.ids(), 0b11, &order.routes);
+            self.tell(
+                node,
+                Report::Run(run, Event::Numbered((order.peers.rank == 0).then(Default::default))),
+            );
+        }
+        run
     }
 
     fn latest_attempt(&self) -> (RunId, BTreeMap<usize, Load>) {
@@ -65,6 +84,58 @@ impl Rig {
     fn has_records_of_splits(&self) -> bool {
         self.catalogue.keys().any(|name| name.starts_with("splits/"))
     }
+}
+
+#[test]
+fn a_load_goes_on_from_its_stored_ids_with_the_shards_where_they_were() {
+    for nodes in [6, 33] {
+        let mut rig = Rig::new(nodes, None);
+        let first = rig.number("h");
+        let (_, before) = rig.latest_attempt();
+        rig.destroy(&[2]);
+        rig.wait(60);
+        let (second, after) = rig.latest_attempt();
+        assert!(second != first && !rig.nodes_with(first.ids()).is_empty());
+        for (node, order) in &after {
+            let shards = |order: &Load| Vec::from_iter(order.routes.iter().map(|route| route.shard));
+            let resumed = order.resumed.as_ref().unwrap();
+            assert!(resumed.run == first && resumed.routes.iter().map(|it| it.shard).eq(shards(order)));
+            match before.get(node) {
+                Some(earlier) => assert!(shards(earlier).iter().all(|shard| shards(order).contains(shard))),
+                None => assert_eq!(shards(order), shards(&before[&2])),
+            }
+            assert!(shards(order).len() <= order.peers.ranks.len().div_ceil(after.len()));
+        }
+        assert_eq!(after.len(), if nodes == 6 { 5 } else { before.len() });
+        rig.end_attempt();
+        rig.wait(30);
+        assert_eq!(rig.nodes_with(first.ids()), [0; 0]);
+    }
+}
+
+#[test]
+fn a_load_begins_anew_if_both_copies_of_some_ids_are_lost() {
+    let mut rig = Rig::new(6, None);
+    let first = rig.number("h");
+    rig.destroy(&rig.nodes_with(first.ids()));
+    rig.wait(60);
+    let (second, orders) = rig.latest_attempt();
+    assert!(second != first && orders.values().all(|order| order.resumed.is_none()));
+}
+
+#[test]
+fn a_load_gives_up_a_slow_machine_as_soon_as_its_ids_are_stored() {
+    let mut rig = Rig::new(8, None);
+    rig.loads_hang = true;
+    rig.begin(&request("h", None)).unwrap();
+    rig.wait(250);
+    rig.slow_down(1);
+    rig.wait(200);
+    assert!(rig.latest_attempt().1.contains_key(&1));
+    rig.store_ids();
+    rig.wait(5);
+    let (_, orders) = rig.latest_attempt();
+    assert!(!orders.contains_key(&1) && orders.values().all(|order| order.resumed.is_some()));
 }
 
 #[test]
@@ -220,4 +291,20 @@ fn a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its
     assert!(rig.end_attempt());
     assert_eq!(rig.nodes_with(object).len(), 2);
     assert!(!rig.listed_graph("h").lost);
+}
+
+#[test]
+fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() {
+    let mut rig = Rig::new(4, None);
+    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id());
+    let ask = |rig: &mut Rig| match rig.cluster.find(&sought) {
+        Found::Sources(sources) => sources.routes,
+        other => panic!("{other:?}"),
+    };
+    let names_first = |routes: &[Route]| routes.iter().any(|route| route.sources.contains(&address(0)));
+    let first = ask(&mut rig);
+    assert!(names_first(&first) && std::sync::Arc::ptr_eq(&first, &ask(&mut rig)));
+    rig.destroy(&[0]);
+    rig.wait(1);
+    assert!(!names_first(&ask(&mut rig)));
 }

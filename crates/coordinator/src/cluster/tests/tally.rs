@@ -1,8 +1,15 @@
 //! An algorithm for the tests of lanes, which must not depend on which of the real ones share a pass.
 
+use std::cell::Cell;
+
 use phantom_algorithms::{Planned, SharedAlgorithm, Sources};
 use phantom_engine::{Graph, Needs, Result};
 use serde::Deserialize;
+
+thread_local! {
+    /// How often this test's leader has asked whether jobs can share a pass.
+    pub static QUESTIONS: Cell<usize> = const { Cell::new(0) };
+}
 
 /// Jobs of one `team` share a pass, and one that has sources can be split. A pass has up to `JOBS` of them,
 /// and runs `LANES` of their sources at once. No pretended node runs it.
@@ -30,6 +37,7 @@ impl<const JOBS: usize, const LANES: usize> SharedAlgorithm for Tally<JOBS, LANE
     }
 
     fn can_share(jobs: &[Planned<Self>]) -> bool {
+        QUESTIONS.set(QUESTIONS.get() + 1);
         jobs.len() <= JOBS && jobs.iter().all(|it| it.job.team == jobs[0].job.team)
     }
 

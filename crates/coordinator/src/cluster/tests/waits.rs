@@ -70,6 +70,22 @@ fn endless_jobs_leave_room_for_a_short_search_however_they_fill_the_memory() {
     }
 }
 
+/// An open bug: see `journal/bugs/short-first-job-takes-room-of-search.md`.
+#[test]
+#[should_panic = "the search has waited"]
+fn so_do_those_that_join_the_pass_of_a_short_job() {
+    let search = short_search();
+    let one = need(endless(0, "greedy").0);
+    for eighths in 8..24 {
+        let mut working = with_room(2, need(search.clone()) + one * eighths / 8);
+        working.submit("g", (60..74).map(|number| (ranks(number, "greedy", 200), 2)).collect(), 1);
+        working.submit("g", (0..60).map(|number| endless(number, "greedy")).collect(), 1);
+        working.work(20);
+        let job = working.submit("g", vec![(search.clone(), 1)], 0);
+        assert!(working.seconds_until_done(job, 2).is_some(), "the search has waited in {eighths} eighths");
+    }
+}
+
 #[test]
 fn a_long_job_does_not_starve_another_user_of_its_batch_on_one_host() {
     let mut working = Working::new(Rig::new(1, None));
@@ -187,7 +203,9 @@ fn a_pass_is_suspended_for_a_load() {
     let mut working = with_room_for_one_large_job();
     working.submit("g", vec![(large(0, "greedy"), ENDLESS)], 0);
     working.rig.begin(&load_request("second", "h", 1000, Some("analyst"))).unwrap();
-    let is_loaded = |working: &mut Working| working.rig.cluster.tables.snapshots.named("h").is_ok();
+    let is_loaded = |working: &mut Working| {
+        working.rig.cluster.tables.snapshots.named(Name { loader: Some("analyst"), text: "h" }).is_ok()
+    };
     assert!(matches!(working.seconds_until(PROMISED, is_loaded), Some(1..)));
 }
 

@@ -1,11 +1,12 @@
 //! What the nodes' tails can still take, and what they could give back.
 //!
-//! Removals must work on full disks, so their stamps go out even if no keeper has their writes. New work is therefore taken
-//! only while some node has room for it, and confirmed only once a keeper has it together with a base. With the embedded store, that
+//! Removals must work on full disks, so their stamps go out even if no keeper has their writes, though they are confirmed only once one has.
+//! New work is taken only while some node has room for it, and confirmed only once a keeper has it together with a base. With the embedded store, that
 //! node must be apart from the store's machine.
 //!
 //! A new keeper is sent only the writes that it lacks, and a base.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use phantom_catalogue::{Change, Tail};
@@ -73,6 +74,8 @@ impl Keepers {
     pub(super) fn note_kept(&mut self, session: SessionId, keeper: &Keeper) {
         let holding = self.holdings.entry(session).or_default();
         holding.steps = holding.steps.max(keeper.kept.steps);
+        let taken = self.taken.entry(keeper.machine.clone()).or_default();
+        *taken = keeper.kept.stamp.max(*taken);
         if !keeper.lacks_base {
             let latest = self.recoverable.entry(keeper.machine.clone()).or_default();
             *latest = keeper.kept.stamp.max(*latest);
@@ -81,7 +84,12 @@ impl Keepers {
 
     /// Whether some machine but the `excluded` has had all that it takes to give this stamp's write back.
     pub fn is_recoverable(&self, stamp: Option<RunId>, excluded: Option<&str>) -> bool {
-        self.recoverable.iter().any(|(machine, &kept)| kept >= stamp && Some(machine.as_str()) != excluded)
+        has_reached(&self.recoverable, stamp, excluded)
+    }
+
+    /// Whether some machine but the `excluded` has had this stamp's write, and all that this leader wrote before.
+    pub fn is_kept(&self, stamp: Option<RunId>, excluded: Option<&str>) -> bool {
+        has_reached(&self.taken, stamp, excluded)
     }
 
     /// The most bytes of new work that any of the `candidates` may be able to keep, unless there is none.
@@ -129,4 +137,12 @@ impl Keepers {
             self.hurried_at = now;
         }
     }
+}
+
+fn has_reached(
+    machines: &BTreeMap<String, Option<RunId>>,
+    stamp: Option<RunId>,
+    excluded: Option<&str>,
+) -> bool {
+    machines.iter().any(|(machine, &kept)| kept >= stamp && Some(machine.as_str()) != excluded)
 }

@@ -376,6 +376,7 @@ impl World {
             drained_at: None,
             crash: None,
             is_disk_hung: false,
+            seats: Vec::new(),
             stock: Default::default(),
         };
         history.take_testimony(&hello, root, self.now);

@@ -100,7 +100,18 @@ fn the_busiest_node_has_little_more_than_the_mean_before_and_after_a_loss_at_any
             assert!(excess <= if machines >= 64 { 0.035 } else { 0.1 }, "{nodes} on {machines}: {excess}");
             // The room that a whole machine's shards need is further away than its partners can always pass them.
             let fetched = assignment.iter().zip(&held).filter(|(node, held)| !held.contains(node)).count();
-            assert!(fetched <= if nodes == machines { 0 } else { held.len() / 200 }, "{nodes} on {machines}");
+            let seats = seats(held.len(), nodes);
+            if seats <= survivors.nodes().len() {
+                // Spares fetch the lost seats, and no other shard moves.
+                let moved = assignment.iter().zip(&held).filter(|(node, held)| **node != held[0]);
+                assert!(moved.clone().all(|(_, held)| !survivors.contains(held[0])), "{nodes} on {machines}");
+                assert!(fetched <= moved.count() && assignment.chunk_by(|a, b| a == b).count() == seats);
+            } else {
+                assert!(
+                    fetched <= if nodes == machines { 0 } else { held.len() / 200 },
+                    "{nodes} on {machines}"
+                );
+            }
         }
     }
 }
@@ -131,9 +142,20 @@ fn after_a_loss_most_shards_stay_with_their_nodes_and_in_runs() {
 
 #[test]
 fn a_node_that_holds_nothing_computes_even_if_the_others_could_share_all_shards() {
-    let assignment = assign(&fresh(16, 16), &ring(0..17, 17));
-    assert_eq!(counts(&assignment).len(), 17);
+    let assignment = assign(&fresh(8, 8), &ring(0..9, 9));
+    assert_eq!(counts(&assignment).len(), 9);
     assert_eq!(counts(&assignment).values().max(), Some(&8));
+}
+
+#[test]
+fn a_large_ring_leaves_spares_that_keep_copies() {
+    for (nodes, spares) in [(16, 0), (32, 1), (128, 2), (300, 5)] {
+        let held = fresh(nodes, nodes);
+        let whole = ring(0..nodes, nodes);
+        assert_eq!(counts(&assign(&held, &whole)).len(), nodes - spares);
+        assert_eq!(counts(held.iter().flatten()).len(), nodes);
+        assert_eq!(moved(&held, &replicas(&held, &whole, 2)), 0, "repair has nothing to do after a load");
+    }
 }
 
 #[test]

@@ -155,3 +155,16 @@ fn groups_end_where_racks_do_if_they_stay_about_equal() {
     assert_eq!(lengths(&[14, 2], 0, 2), [8, 8]);
     assert_eq!(lengths(&[2, 1], 0, 3), [1, 1, 1]);
 }
+
+#[test]
+fn a_load_gives_spares_no_shard_to_build_whatever_the_racks() {
+    for sizes in [&[64, 64][..], &[16; 8], &[8; 4], &[100; 3], &[20; 15], &[90, 30, 8]] {
+        let ring = racked(sizes, 0, |_| true);
+        let held = load(&ring);
+        let seated = &ring.nodes()[..seats(held.len(), ring.nodes().len())];
+        let builders = Vec::from_iter(held.iter().map(|replicas| replicas[0]));
+        assert!(seated.len() < ring.nodes().len(), "{sizes:?}");
+        assert_eq!(builders, assign_in_runs(held.len(), seated), "{sizes:?}");
+        assert_eq!(builders, assign(&held, &ring), "{sizes:?}");
+    }
+}

@@ -11,6 +11,7 @@ use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::Fingerprint;
+use crate::ids::Name;
 use crate::job_line::JobLine;
 use crate::tables::split::Split;
 
@@ -44,6 +45,12 @@ pub struct BatchRecord {
     pub predates_grants: bool,
 }
 
+impl BatchRecord {
+    pub fn snapshot_name(&self) -> Name<'_> {
+        Name { loader: self.loader.as_deref(), text: &self.graph }
+    }
+}
+
 /// How those of one user's jobs in a batch had ended that have been removed. It goes with the batch.
 #[derive(Serialize, Deserialize)]
 pub struct RemovalsRecord {
@@ -62,6 +69,9 @@ pub struct ActivityRecord {
     pub suspensions: u64,
     #[serde(default)]
     pub checkpoint_bytes: u64,
+    /// What the nodes sent while all that ran was for this batch.
+    #[serde(default)]
+    pub bytes_sent: u64,
 }
 
 /// How a batch asked for its jobs to be run.

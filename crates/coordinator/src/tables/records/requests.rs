@@ -7,6 +7,7 @@ use phantom_protocol::RunId;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::Fingerprint;
+use crate::ids::Name;
 use crate::work::Follower;
 
 /// What a command is about.
@@ -33,6 +34,9 @@ pub struct ReceiptRecord {
     pub key: String,
     pub caller: String,
     pub subject: Subject,
+    /// The name that a load was to give its snapshot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub snapshot: Option<String>,
     /// A later receipt has a higher one.
     pub number: u64,
     /// The cluster's [uptime](crate::context::Context::uptime) then.
@@ -61,6 +65,12 @@ pub struct LoadRecord {
     /// By path, the version that it reads of each table that has a log.
     pub versions: BTreeMap<String, i64>,
     pub submitted_at: u64,
+}
+
+impl LoadRecord {
+    pub fn full_name(&self) -> Name<'_> {
+        Name { loader: self.user.as_deref(), text: &self.name }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

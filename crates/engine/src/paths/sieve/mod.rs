@@ -1,174 +1,214 @@
 //! Sifting a chunk of entries, in loops that know nothing of where rows end.
 //!
-//! The first stage drops mirrors, and the entries of rows that take no part. Only the second reads masks, which lie
-//! anywhere in an array that no cache holds. Both are written twice, and `wide` is chosen if the processor allows.
+//! Each stage drops what it can before the next reads a larger array at random: first the entries of rows that take no part, then those
+//! that are no senders, and last those that have no lane in common with their row. `wide` has the first two stages in AVX-512.
 
 #[cfg(all(target_arch = "x86_64", not(miri)))]
 mod wide;
 
 use std::mem::take;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use phantom_format::groups::{self, GROUP, Group};
 use phantom_layout::{Entry, Sweep};
-use phantom_runtime::prefetch_far;
+use phantom_runtime::prefetch;
 
-use super::arrays::{Lanes, Masks};
+use super::arrays::{Lanes, Link, Masks, Member};
+use super::senders::Senders;
 
 pub(super) const CHUNK: usize = Sweep::CHUNK;
 
-/// The most entries that are sifted at once.
-const STEP: usize = 16;
+/// So many bits, masks or heads are on their way from memory before the first is read.
+const AHEAD: usize = 128;
 
-/// So many masks are on their way from memory before the first is read.
-const MASKS_AHEAD: usize = 96;
+/// A set of so many words stays in a core's own cache.
+const CACHED_WORDS: usize = 1 << 15;
 
-/// The masks of so many masters stay in a core's own cache.
-const CACHED_MASTERS: usize = 1 << 18;
-
-/// A row's position among those of the chunk, above some of its lanes.
+/// Twice a row's position among those of the chunk, and one more if it takes part.
 pub(super) type Tag = u32;
+
+/// What the entries stand for.
+#[derive(Clone, Copy)]
+pub(super) enum Far<'a> {
+    /// Masters, which want the lanes of their masks. Mirrors are dropped.
+    Targets(&'a Masks),
+    /// To get a sender's number, `offset` is added, wrapping, to every entry from `first_slot` on.
+    Senders { senders: &'a Senders, first_slot: u32, offset: u32 },
+}
+
+impl<'a> Far<'a> {
+    /// For entries that are all masters.
+    pub fn sending(senders: &'a Senders) -> Self {
+        Self::Senders { senders, first_slot: 0, offset: 0 }
+    }
+}
+
+/// How an entry's number becomes that of its far end, as in [`Far::Senders`]. Those from the `limit` on are dropped.
+#[derive(Clone, Copy, Debug)]
+struct Renumbering {
+    first_slot: u32,
+    offset: u32,
+    limit: u32,
+}
 
 #[repr(C, align(64))]
 pub(super) struct Sieve {
     /// At the first entry of each row, its tag less that of the row before. It is zero at all others.
     pub steps: [Tag; CHUNK],
-    /// The entries that have come through so far, each with its tag.
-    masters: [u32; CHUNK + STEP],
-    tags: [Tag; CHUNK + STEP],
+    /// The entries that have come through so far, each with its tag. Some may be read beyond them, for fetching ahead.
+    fars: [u32; CHUNK + AHEAD + 2 * GROUP],
+    tags: [Tag; CHUNK + 2 * GROUP],
     pub entries: [Entry; CHUNK + GROUP],
+    /// What the links call each row, and its lanes.
+    pub rows: [Member; CHUNK],
 }
 
 impl Default for Sieve {
     fn default() -> Self {
-        Self { steps: [0; _], masters: [0; _], tags: [0; _], entries: [Entry::default(); _] }
+        let rows = [Member::default(); _];
+        Self { steps: [0; _], fars: [0; _], tags: [0; _], entries: [Entry::default(); _], rows }
     }
 }
 
 impl Sieve {
-    /// Gives those of the first entries whose mask and whose tag have any of some lanes in common, with just those lanes.
+    /// Appends a link for each of the first entries that has any lane of its row, with just those.
     /// The tag beyond the last entry must be zero. It leaves all steps zero.
-    #[inline]
-    pub fn sift(&mut self, entries: usize, lanes: Lanes, masks: &Masks) -> (&[u32], &[Tag]) {
+    #[inline(never)]
+    pub fn sift(&mut self, entries: usize, far: Far, links: &mut Vec<Link>) {
+        match far {
+            Far::Targets(masks) => {
+                let masters = Renumbering { first_slot: 0, offset: 0, limit: masks.masters() as u32 };
+                let len = self.keep_candidates(entries, masters, None);
+                self.keep_matching(len, |master| masks.prefetch(master), |master| masks.get(master), links);
+            }
+            Far::Senders { senders, first_slot, offset } => {
+                let renumbering = Renumbering { first_slot, offset, limit: u32::MAX };
+                let len = self.keep_candidates(entries, renumbering, Some(senders.set().as_words()));
+                let heads = senders.heads();
+                match senders.have_one_lane {
+                    true => self.keep_all(len, links),
+                    false => {
+                        self.keep_matching(len, |it| senders.prefetch(it), |it| heads[it].lanes(), links)
+                    }
+                }
+            }
+        }
+    }
+
+    /// The first stage, and the second if there is a set of `senders`. Says how many entries come through.
+    #[inline(always)]
+    fn keep_candidates(
+        &mut self,
+        entries: usize,
+        renumbering: Renumbering,
+        senders: Option<&[AtomicU64]>,
+    ) -> usize {
         #[cfg(all(target_arch = "x86_64", not(miri)))]
         if wide::is_available() {
             // SAFETY: the processor has the instructions.
-            let len = unsafe {
-                let wanted = self.keep_masters_widely(entries, masks.all().len(), lanes);
-                self.prepare_to_match(wanted, masks);
-                self.keep_matching_widely(wanted, masks)
-            };
-            return (&self.masters[..len], &self.tags[..len]);
+            return unsafe { wide::keep_candidates(self, entries, renumbering, senders) };
         }
-        self.sift_in_groups(entries, lanes, masks)
+        self.keep_candidates_plainly(entries, renumbering, senders)
     }
 
-    fn sift_in_groups(&mut self, entries: usize, lanes: Lanes, masks: &Masks) -> (&[u32], &[Tag]) {
-        let wanted = self.keep_masters(entries, masks.all().len(), lanes);
-        self.prepare_to_match(wanted, masks);
-        let len = self.keep_matching(wanted, masks);
-        (&self.masters[..len], &self.tags[..len])
-    }
-
-    /// Keeps those of the first entries that are no mirrors, and whose row has any of some lanes. Says how many.
     #[inline(always)]
-    fn keep_masters(&mut self, entries: usize, masters: usize, lanes: Lanes) -> usize {
+    fn keep_candidates_plainly(
+        &mut self,
+        entries: usize,
+        renumbering: Renumbering,
+        senders: Option<&[AtomicU64]>,
+    ) -> usize {
+        let len = self.keep_busy(entries, renumbering);
+        senders.map_or(len, |words| self.keep_senders(len, words))
+    }
+
+    /// Keeps those of the first entries whose row takes part. Says how many.
+    #[inline(always)]
+    fn keep_busy(&mut self, entries: usize, Renumbering { first_slot, offset, limit }: Renumbering) -> usize {
         let mut tags = Group::default();
         let mut len = 0;
         for group in 0..(entries / GROUP + 1).min(CHUNK / GROUP) {
             tags = groups::running_sums(take(&mut self.steps.as_chunks_mut().0[group]), 0, tags);
-            let numbers = self.entries.as_chunks::<GROUP>().0[group].map(|entry| entry.number() as u32);
-            let beyond = numbers.map(|number| (number + 1).saturating_sub(masters as u32));
-            let tags = tags.map(|tag| tag & !Tag::from(!lanes));
-            len = self.keep(len, numbers, tags, !groups::nonzero(beyond));
-        }
-        len
-    }
-
-    /// Fills up the last step of so many masters, and starts loading the first masks.
-    #[inline(always)]
-    fn prepare_to_match(&mut self, wanted: usize, masks: &Masks) {
-        self.tags[wanted..wanted + STEP].fill(0);
-        self.masters[wanted..wanted + STEP].fill(0);
-        prefetch_masks(&self.masters[..wanted.min(MASKS_AHEAD)], masks);
-    }
-
-    /// Starts loading `count` masks, well beyond a position among the `wanted` masters.
-    #[inline(always)]
-    fn look_ahead(&self, position: usize, count: usize, wanted: usize, masks: &Masks) {
-        if position + MASKS_AHEAD < wanted {
-            prefetch_masks(&self.masters[position + MASKS_AHEAD..][..count], masks);
-        }
-    }
-
-    /// Of so many masters, keeps those whose mask has any lane of their tag, with just those lanes. Says how many.
-    #[inline(always)]
-    fn keep_matching(&mut self, wanted: usize, masks: &Masks) -> usize {
-        let mut len = 0;
-        for group in 0..wanted.div_ceil(GROUP) {
-            self.look_ahead(group * GROUP, GROUP, wanted, masks);
-            let numbers = self.masters.as_chunks().0[group];
-            let tags: Group = self.tags.as_chunks().0[group];
-            let found = masks.of_group(numbers);
-            let common = std::array::from_fn(|i| tags[i] & (found[i] | !Tag::from(Lanes::MAX)));
-            len = self.keep(len, numbers, common, u8::MAX);
-        }
-        len
-    }
-
-    /// Adds those of a group that are `allowed` and have a lane to the first `len`, and says how many there are then.
-    #[inline(always)]
-    fn keep(&mut self, len: usize, masters: Group, tags: Group, allowed: u8) -> usize {
-        let kept = allowed & groups::nonzero(tags.map(|tag| tag << Lanes::BITS));
-        self.masters[len..len + GROUP].copy_from_slice(&groups::keep(masters, kept));
-        self.tags[len..len + GROUP].copy_from_slice(&groups::keep(tags, kept));
-        len + kept.count_ones() as usize
-    }
-}
-
-#[inline(always)]
-fn prefetch_masks(masters: &[u32], masks: &Masks) {
-    if masks.all().len() > CACHED_MASTERS {
-        masters.iter().for_each(|&master| prefetch_far(masks.all(), master as usize));
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use phantom_runtime::Workers;
-    use proptest::collection::vec;
-    use proptest::prelude::*;
-
-    use super::*;
-
-    const MASTERS: usize = 100;
-
-    proptest! {
-        #[test]
-        #[cfg_attr(miri, ignore)]
-        fn with_either_set_of_instructions_just_the_masters_that_share_a_lane_come_through(
-            mut entries in vec((0..2 * MASTERS, any::<Tag>()), CHUNK),
-            len in prop_oneof![0..40usize, CHUNK - 20..=CHUNK],
-            of_masters in vec(any::<Lanes>(), MASTERS),
-            lanes: Lanes,
-        ) {
-            entries.truncate(len);
-            let masks = Masks::new(MASTERS, &Workers::inline());
-            of_masters.iter().enumerate().for_each(|(master, &lanes)| masks.set(master, lanes));
-            let expected = Vec::from_iter(entries.iter().filter_map(|&(number, tag)| {
-                let common = tag & !Tag::from(!(of_masters.get(number)? & lanes));
-                (common as Lanes != 0).then_some((number as u32, common))
-            }));
-            let mut sieve = Box::<Sieve>::default();
-            for sift in [Sieve::sift, Sieve::sift_in_groups] {
-                let mut last = 0;
-                for (position, &(number, tag)) in entries.iter().chain(&[(0, 0)]).take(CHUNK).enumerate() {
-                    sieve.entries[position] = Entry::new(number, tag % 2 == 0);
-                    sieve.steps[position] = tag.wrapping_sub(std::mem::replace(&mut last, tag));
-                }
-                let (masters, tags) = sift(&mut sieve, len, lanes, &masks);
-                prop_assert_eq!(&Vec::from_iter(masters.iter().copied().zip(tags.iter().copied())), &expected);
-                prop_assert_eq!(sieve.steps, [0; CHUNK]);
+            let entries = self.entries.as_chunks::<GROUP>().0[group];
+            let mut numbers = Group::default();
+            let mut is_kept = Group::default();
+            for i in 0..GROUP {
+                let number = entries[i].number() as u32;
+                numbers[i] = number.wrapping_add(if number < first_slot { 0 } else { offset });
+                is_kept[i] = tags[i] & u32::from(number < limit);
             }
+            let kept = groups::nonzero(is_kept);
+            self.fars[len..len + GROUP].copy_from_slice(&groups::keep(numbers, kept));
+            self.tags[len..len + GROUP].copy_from_slice(&groups::keep(tags, kept));
+            len += kept.count_ones() as usize;
         }
+        len
+    }
+
+    /// Of so many entries, keeps the senders. Says how many.
+    #[inline(always)]
+    fn keep_senders(&mut self, count: usize, words: &[AtomicU64]) -> usize {
+        let Some(last_word) = (words.len() as u32).checked_sub(1) else { return 0 };
+        let is_large = words.len() > CACHED_WORDS;
+        let fetch = |fars: &[u32]| fars.iter().for_each(|&far| prefetch(words, far as usize / 64));
+        if is_large {
+            fetch(&self.fars[..AHEAD.min(count)]);
+        }
+        self.fars[count..count + GROUP].fill(0);
+        let mut len = 0;
+        for group in 0..count.div_ceil(GROUP) {
+            if is_large {
+                fetch(&self.fars[group * GROUP + AHEAD..][..GROUP]);
+            }
+            let fars: Group = self.fars.as_chunks().0[group];
+            let tags: Group = self.tags.as_chunks().0[group];
+            let present = u8::MAX >> ((group + 1) * GROUP).saturating_sub(count);
+            let places = fars.map(|far| (far / 64).min(last_word));
+            let mut bits = 0;
+            for i in 0..GROUP {
+                // SAFETY: no place is beyond the last word.
+                let word = unsafe { words.get_unchecked(places[i] as usize) }.load(Relaxed);
+                bits |= (word >> (fars[i] % 64) & 1) << i;
+            }
+            let kept = present & bits as u8;
+            self.fars[len..len + GROUP].copy_from_slice(&groups::keep(fars, kept));
+            self.tags[len..len + GROUP].copy_from_slice(&groups::keep(tags, kept));
+            len += kept.count_ones() as usize;
+        }
+        len
+    }
+
+    /// Makes links of so many entries, each with all the lanes of its row.
+    #[inline(always)]
+    fn keep_all(&self, count: usize, links: &mut Vec<Link>) {
+        links.extend(self.fars[..count].iter().zip(&self.tags).map(|(&far, &tag)| {
+            let row = self.rows[tag as usize / 2 % CHUNK];
+            Link { row: row.number, far, lanes: row.lanes }
+        }));
+    }
+
+    /// Makes links of those of so many entries that have any lane of their row.
+    #[inline(always)]
+    fn keep_matching(
+        &self,
+        count: usize,
+        fetch: impl Fn(usize),
+        lanes_of: impl Fn(usize) -> Lanes,
+        links: &mut Vec<Link>,
+    ) {
+        self.fars[..AHEAD.min(count)].iter().for_each(|&far| fetch(far as usize));
+        links.reserve(count);
+        let room = links.spare_capacity_mut();
+        let mut len = 0;
+        // Which entries stay is too random for a branch, so each is written and only those are counted.
+        for ((&far, &tag), &later) in self.fars[..count].iter().zip(&self.tags).zip(&self.fars[AHEAD..]) {
+            fetch(later as usize);
+            let row = self.rows[tag as usize / 2 % CHUNK];
+            let lanes = row.lanes & lanes_of(far as usize);
+            room[len].write(Link { row: row.number, far, lanes });
+            len += usize::from(lanes != 0);
+        }
+        // SAFETY: that many more have been written.
+        unsafe { links.set_len(links.len() + len) };
     }
 }
