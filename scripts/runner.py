@@ -4,11 +4,12 @@ import os
 import shutil
 import signal
 import subprocess
+import tempfile
 import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, ThreadPoolExecutor, wait
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 CORES = len(os.sched_getaffinity(0))
@@ -32,6 +33,16 @@ class Stage:
     folder: str = "."
     then: Callable[[], list["Stage"]] = list
     """Gives the stages that are known only once it has passed."""
+    record_flag: str = ""
+    """The flag that gives the command a folder of its own, in which it leaves the record of a failure."""
+    repetition: int = 0
+    """Which run of the same command this is. Earlier ones start first."""
+
+    def repeated(self, times: int) -> list["Stage"]:
+        """So many runs of it, which may go side by side. No stage can come after those."""
+        if times == 1:
+            return [self]
+        return [replace(self, name=f"{self.name} {run}", repetition=run) for run in range(1, times + 1)]
 
 
 @dataclass
@@ -51,12 +62,14 @@ class Run:
     def __init__(self, stage: Stage, cores: list[int], logs: Path) -> None:
         self.stage = stage
         self.cores = cores
-        self.log = logs / f"{stage.name.replace(' ', '-')}.log"
+        self.record = logs / stage.name.replace(" ", "-")
+        self.log = logs / f"{self.record.name}.log"
         self.began = time.monotonic()
         prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else WHEN_IDLE
+        record = [stage.record_flag, str(self.record.absolute())] if stage.record_flag else []
         with self.log.open("w") as output:
             self.process = subprocess.Popen(
-                [*prefix, *stage.command],
+                [*prefix, *stage.command, *record],
                 cwd=stage.folder,
                 env=os.environ | stage.environment,
                 stdin=subprocess.DEVNULL,
@@ -68,18 +81,35 @@ class Run:
     def end(self) -> Ending:
         return Ending(self.process.wait() == 0, time.monotonic() - self.began, self.log)
 
+    def keep_failure(self, failures: Path) -> Path:
+        """Puts its output and its record where no later run removes them, and says where."""
+        failures.mkdir(parents=True, exist_ok=True)
+        prefix = f"{time.strftime('%Y%m%d-%H%M%S')}-{self.record.name}-"
+        kept = Path(tempfile.mkdtemp(prefix=prefix, dir=failures))
+        shutil.copy(self.log, kept / "output.log")
+        if self.record.exists():
+            shutil.move(self.record, kept / "record")
+        return kept
+
     def interrupt(self) -> None:
         """A Ctrl-C reaches no other session."""
         with suppress(ProcessLookupError):
             os.killpg(self.process.pid, signal.SIGTERM)
 
 
-def run_all(stages: list[Stage], is_wanted: Callable[[Stage], bool], logs: Path) -> bool:
-    """Starts the widest stages first, and equally wide ones in their order. Says whether all passed."""
+def run_all(stages: list[Stage], runs_of: Callable[[Stage], int], logs: Path, failures: Path) -> bool:
+    """Starts the widest stages first, and equally wide ones in their order. Says whether all passed.
+
+    Each stage runs as often as `runs_of` says, whatever became of its other runs.
+    """
+
+    def runs(stages: list[Stage]) -> list[Stage]:
+        return [run for stage in stages for run in stage.repeated(runs_of(stage))]
+
     shutil.rmtree(logs, ignore_errors=True)
     logs.mkdir(parents=True)
     began = time.monotonic()
-    waiting = list(filter(is_wanted, stages))
+    waiting = runs(stages)
     free = sorted(os.sched_getaffinity(0))
     running: dict[Future[Ending], Run] = {}
     endings: dict[str, Ending] = {}
@@ -88,8 +118,14 @@ def run_all(stages: list[Stage], is_wanted: Callable[[Stage], bool], logs: Path)
         while True:
             passed = {name for name, ending in endings.items() if ending.has_passed}
             ready = [stage for stage in waiting if passed.issuperset(stage.after)]
-            # No stage passes a wider one, which would then wait for its cores until the end.
-            for stage in sorted(ready, key=lambda stage: (stage.cores > 0, -stage.cores)):
+            # No stage passes a wider one, which would then wait for its cores until the end. Those that book
+            # no core go one repetition at a time, since they would otherwise all start at once.
+            computing = [
+                stage for stage in (*ready, *(run.stage for run in running.values())) if not stage.cores
+            ]
+            earliest = min((stage.repetition for stage in computing), default=0)
+            ready = [stage for stage in ready if stage.cores or stage.repetition == earliest]
+            for stage in sorted(ready, key=lambda stage: (stage.cores > 0, stage.repetition, -stage.cores)):
                 if (count := min(stage.cores, CORES)) > len(free):
                     break
                 waiting.remove(stage)
@@ -104,7 +140,9 @@ def run_all(stages: list[Stage], is_wanted: Callable[[Stage], bool], logs: Path)
                 print(f"\n==> [{time.monotonic() - began:.0f} s] {describe(run.stage.name, ending)}")
                 print(ending.output(), end="", flush=True)
                 if ending.has_passed:
-                    waiting += filter(is_wanted, run.stage.then())
+                    waiting += runs(run.stage.then())
+                else:
+                    print(f"==> {run.keep_failure(failures)} keeps that failure.", flush=True)
     finally:
         for run in running.values():
             run.interrupt()

@@ -1,9 +1,9 @@
 """Everything that `scripts/test` checks. The lints come first, and then the longest stages."""
 
+import argparse
 import json
 import os
 import shlex
-import shutil
 import signal
 import subprocess
 import sys
@@ -14,10 +14,10 @@ from .runner import CORES, Stage, run_all
 # Installing the Python package replaces target/debug/phantom, so stages that run meanwhile use a copy.
 BINARY = Path(".cache/phantom").absolute()
 LOGS = Path(".cache/stages")
+FAILURES = Path(".cache/failures")
 BUILD_TESTS = ["cargo", "test", "--workspace", "--no-run"]
 
 # Short audits: real processes and etcd in network namespaces, under faults and attacks.
-# A failure leaves its record in .cache/audit.
 ATTACKS = "stranger,poison_catalogue,replace_snapshot,huge_requests,long_in_lists,endless_load"
 ATTACKS += ",touch_what_is_anothers,reuse_keys,reuse_download_folder"
 AUDITS = {
@@ -79,10 +79,9 @@ def builds() -> list[Stage]:
 def audits() -> list[Stage]:
     if os.geteuid():
         print("NOT RUN: the audits of disks and power losses need root, for their loop devices")
-    shutil.rmtree(".cache/audit", ignore_errors=True)
     audit = [sys.executable, "-m", "audit", "run", "--binary", str(BINARY), "--large-edges", "100000"]
     return [
-        Stage(f"audit {name}", [*audit, "--out", f".cache/audit/{name}", *flags.split()], 3, ["build"])
+        Stage(f"audit {name}", [*audit, *flags.split()], 3, ["build"], record_flag="--out")
         for name, flags in (AUDITS | ({} if os.geteuid() else AUDITS_ON_LOOP_DEVICES)).items()
     ]
 
@@ -127,18 +126,29 @@ def a_process_for_each_test(executable: str) -> list[str]:
     return ["bash", "-o", "pipefail", "-c", f"{names} | {run}", executable]
 
 
-def main(words: list[str]) -> int:
-    def is_wanted(stage: Stage) -> bool:
-        is_needed = stage.name in ("build", "install") and not all(word.startswith("lint") for word in words)
-        return not words or is_needed or any(word in stage.name for word in words)
+def main() -> int:
+    parser = argparse.ArgumentParser("scripts/test", description="Runs the lints and every test.")
+    parser.add_argument("words", nargs="*", help="run only the stages whose names have one of these")
+    parser.add_argument("--repeat", type=int, default=1, metavar="N", help="run each of the tests N times")
+    arguments = parser.parse_args()
+    words: list[str] = arguments.words
+    if arguments.repeat < 1:
+        parser.error("--repeat must be at least 1")
+
+    def runs_of(stage: Stage) -> int:
+        if stage.name in ("build", "install"):
+            return int(not words or not all(word.startswith("lint") for word in words))
+        if words and not any(word in stage.name for word in words):
+            return 0
+        return 1 if stage.name.startswith("lint") else int(arguments.repeat)
 
     # A build that is used once gains nothing from the incremental caches, which take more disk than all else.
     if "CI" in os.environ:
         os.environ["CARGO_INCREMENTAL"] = "0"
     # Either signal then reaches the stages, which have sessions of their own.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    return 0 if run_all([*lints(), *builds(), *python_tests(), *audits()], is_wanted, LOGS) else 1
+    return 0 if run_all([*lints(), *builds(), *python_tests(), *audits()], runs_of, LOGS, FAILURES) else 1
 
 
 if __name__ == "__main__":
-    sys.exit(main(sys.argv[1:]))
+    sys.exit(main())

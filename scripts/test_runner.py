@@ -14,8 +14,12 @@ def python(code: str) -> list[str]:
     return [sys.executable, "-c", code]
 
 
-def run(logs: Path, *stages: Stage) -> bool:
-    return run_all(list(stages), lambda _: True, logs)
+def run(logs: Path, *stages: Stage, times: int = 1) -> bool:
+    return run_all(list(stages), lambda _: times, logs, failures_of(logs))
+
+
+def failures_of(logs: Path) -> Path:
+    return logs.with_name(f"{logs.name}-failures")
 
 
 def test_stages_that_start_together_divide_the_cores(tmp_path: Path) -> None:
@@ -39,3 +43,22 @@ def test_a_failure_is_kept_whole_and_stops_what_needs_it(tmp_path: Path) -> None
     assert not run(tmp_path, failing, Stage("second", ["true"], after=["first"]))
     assert (tmp_path / "first.log").read_text() == "x" * 100_000 + "\nthe cause\n"
     assert not (tmp_path / "second.log").exists()
+
+
+def test_one_failure_among_repetitions_fails_the_run_and_outlasts_the_next(tmp_path: Path) -> None:
+    record = (
+        "import os, sys; folder = sys.argv[2]; os.mkdir(folder); open(folder + '/seen', 'w').write(folder)"
+    )
+    third_fails = python(f"{record}; exit('the cause' if folder.endswith('3') else 0)")
+    assert not run(tmp_path, Stage("rare", third_fails, record_flag="--out"), times=5)
+    assert len(list(tmp_path.glob("*.log"))) == 5
+    assert run(tmp_path, Stage("rare", ["true"]))
+    [kept] = failures_of(tmp_path).iterdir()
+    assert (kept / "output.log").read_text() == "the cause\n"
+    assert (kept / "record" / "seen").read_text().endswith("rare-3")
+
+
+def test_repetitions_that_book_no_core_run_in_turn(tmp_path: Path) -> None:
+    folder = str(tmp_path / "in-use")
+    alone = python(f"import os, time; os.mkdir({folder!r}); time.sleep(0.1); os.rmdir({folder!r})")
+    assert run(tmp_path, Stage("alone", alone, 0), times=3)
