@@ -188,8 +188,7 @@ impl CommonFlags {
 /// The TLS settings of the HTTP port. It asks for no certificate, because clients show a token.
 fn server_config(certificate: &[u8], key: &[u8]) -> Result<Arc<ServerConfig>> {
     let chain = CertificateDer::pem_slice_iter(certificate).collect::<Result<_, _>>()?;
-    #[expect(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]
-    let builder = ServerConfig::builder_with_provider(rustls::crypto::ring::default_provider().into());
+    let builder = ServerConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into());
     let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
     Ok(Arc::new(builder.with_single_cert(chain, PrivateKeyDer::from_pem_slice(key)?)?))
 }

@@ -18,11 +18,10 @@ use crate::SERVER_NAME;
 
 /// Trusts the `authority`, given in PEM. Without one, no server is trusted.
 pub fn config(authority: Option<&[u8]>) -> Result<ClientConfig> {
-    #[expect(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let builder = ClientConfig::builder_with_provider(provider.clone())
         .with_safe_default_protocol_versions()
-        .expect("ring supports the default versions");
+        .expect("it supports the default versions");
     let mut roots = RootCertStore::empty();
     let Some(authority) = authority else {
         return Ok(builder.with_root_certificates(roots).with_no_client_auth());

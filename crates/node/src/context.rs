@@ -23,6 +23,7 @@ use crate::meter::MeteredDisk;
 use crate::open_loads::OpenLoads;
 use crate::open_shards::OpenShards;
 use crate::outlet::Destinations;
+use crate::probe::Probes;
 use crate::questions::Questions;
 use crate::reshape::Reshaping;
 use crate::running::{ComputingRuns, StoppedRuns};
@@ -93,6 +94,7 @@ pub struct Context {
     pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
     /// Whether the permits of download links still hold.
     pub permits: Mutex<Questions<bool>>,
+    pub probes: Probes,
     /// Whether a leader has called it [ready](phantom_protocol::Order::Ready).
     pub is_ready: AtomicBool,
     pub witness: Witness,
@@ -141,6 +143,7 @@ impl Context {
             summing: tokio::sync::Mutex::default(),
             leaders_time: Mutex::default(),
             permits: Mutex::default(),
+            probes: Probes::default(),
             is_ready: AtomicBool::default(),
             witness: Witness::new(),
             keeping: Keeping::default(),

@@ -24,7 +24,7 @@ use crate::context::Context;
 use crate::health::{self, Monitor};
 use crate::leader::{self, Connection};
 use crate::pass::Requests;
-use crate::probe::{self, probe};
+use crate::probe;
 use crate::questions::Questions;
 use crate::reports::ReportQueue;
 use crate::routes::LatestRoutes;
@@ -267,9 +267,7 @@ impl Session {
                 // This too must outlast the session.
                 tokio::spawn(async move { node.keeping.write(&node.store).await });
             }
-            Order::Probe(peer) => {
-                self.tasks.spawn(probe(self.node.clone(), self.reports.clone(), peer));
-            }
+            Order::Probe(peer) => self.node.probes.start(&self.node.network, &self.reports, &peer),
             Order::Measure(order) => {
                 self.tasks.spawn(health::measure(self.node.clone(), self.reports.clone(), order));
             }
@@ -357,8 +355,8 @@ async fn repair(node: Arc<Context>, reports: ReportQueue, task: RepairTask) {
     let rescued = rescued.map_err(|error| Failure { node: node.config.address.clone(), error });
     let fault = rescued.and(fetched).and(dropped).err().map(Fault::from);
     reports.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));
-    if let Some(Fault::Network(Some(peer), _)) = fault {
-        probe(node, reports, peer).await;
+    if let Some(fault) = fault {
+        probe::investigate(&node, &reports, &fault);
     }
 }
 

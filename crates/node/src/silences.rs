@@ -1,6 +1,5 @@
 //! Passes on to the leader that another node is silent to this one's work, and lets the leader say how long to wait.
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +9,6 @@ use phantom_protocol::Report;
 use phantom_transport::Address;
 
 use crate::context::Context;
-use crate::probe::probe;
 use crate::questions::Questions;
 use crate::reports::ReportQueue;
 
@@ -21,14 +19,12 @@ struct Shared {
     node: Arc<Context>,
     reports: ReportQueue,
     questions: Mutex<Questions<bool>>,
-    /// The peers whose probes have not ended.
-    probed: Mutex<BTreeSet<Address>>,
 }
 
 impl Silences {
     pub fn new(node: Arc<Context>, reports: ReportQueue) -> Self {
         let questions = Questions::to(Some(reports.clone())).into();
-        let shared = Arc::new(Shared { node, reports, questions, probed: Mutex::default() });
+        let shared = Arc::new(Shared { node, reports, questions });
         let arbiter = shared.clone();
         shared
             .node
@@ -52,15 +48,9 @@ impl Drop for Silences {
 
 impl Shared {
     /// Also probes the peer, so that the leader knows of a cut while the work waits for it to end.
-    fn ask(self: &Arc<Self>, peer: Address, silence: Duration) -> impl Future<Output = bool> + use<> {
+    fn ask(&self, peer: Address, silence: Duration) -> impl Future<Output = bool> + use<> {
         let answer = self.questions.lock().ask(Report::Silent(peer.clone(), silence));
-        if self.probed.lock().insert(peer.clone()) {
-            let shared = self.clone();
-            tokio::spawn(async move {
-                probe(shared.node.clone(), shared.reports.clone(), peer.clone()).await;
-                shared.probed.lock().remove(&peer);
-            });
-        }
+        self.node.probes.start(&self.node.network, &self.reports, &peer);
         answer.map(|is_borne| is_borne == Some(true))
     }
 }

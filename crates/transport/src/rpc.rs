@@ -195,7 +195,6 @@ impl Client {
                     self.network.call(peer, &purpose, Arrivals::default()).await?
                 }
             };
-            let on_failure = CloseIdleOnDrop { client: self, peer };
             // The answer is read from the start, because the server's keep-alives are also what times out the sending.
             let ((), (answer, bulk)) = futures::try_join!(
                 send(&mut connection.writer, &mut connection.sent, (R::NAME, request), bulk),
@@ -205,8 +204,8 @@ impl Client {
                     &connection.arrivals,
                     silence_timeout
                 ),
-            )?;
-            std::mem::forget(on_failure);
+            )
+            .inspect_err(|_| self.close_idle(peer))?;
             self.keep(peer, connection);
             Ok((frame::decode(&answer.map_err(invalid)?)?, bulk))
         };
@@ -223,6 +222,12 @@ impl Client {
         })
     }
 
+    /// Whatever has failed one connection to a `peer` has probably silenced them all, and each would cost a later call its
+    /// whole deadline. A call that is only given up, as the loser of two is, shows nothing of the kind.
+    fn close_idle(&self, peer: &Address) {
+        self.idle.lock().remove(peer);
+    }
+
     fn keep(&self, peer: &Address, connection: Connection) {
         let mut idle = self.idle.lock();
         if !idle.contains_key(peer) {
@@ -235,19 +240,6 @@ impl Client {
         if idle.len() < IDLE_CONNECTIONS_PER_PEER {
             idle.push(Idle { connection, since: Instant::now() });
         }
-    }
-}
-
-/// Closes a peer's idle connections when a call fails or is given up. Whatever silenced one connection has
-/// probably silenced them all, and each would otherwise cost a later call its whole deadline.
-struct CloseIdleOnDrop<'a> {
-    client: &'a Client,
-    peer: &'a Address,
-}
-
-impl Drop for CloseIdleOnDrop<'_> {
-    fn drop(&mut self) {
-        self.client.idle.lock().remove(self.peer);
     }
 }
 

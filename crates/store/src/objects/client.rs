@@ -54,8 +54,7 @@ pub fn retries() -> RetryConfig {
 /// Must be called before a client is built.
 pub fn choose_tls() {
     // An error means that another part of the program has already chosen the same provider.
-    #[allow(deprecated, reason = "ring is the provider that builds with nothing but a C compiler")]
-    let _ = rustls::crypto::ring::default_provider().install_default();
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
 }
 
 /// The options of a connection, with those of the `variables` that start with `prefix`.

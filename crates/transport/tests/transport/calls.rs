@@ -102,6 +102,27 @@ async fn a_call_does_not_wait_for_an_earlier_one() {
 }
 
 #[tokio::test]
+async fn a_call_that_is_given_up_closes_no_connection_but_its_own() {
+    let server = serve(network()).await;
+    let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = Address::new("127.0.0.1", proxy.local_addr().unwrap().port());
+    let (dialled, dials) = std::sync::mpsc::channel();
+    tokio::spawn(async move {
+        loop {
+            let mut caller = proxy.accept().await.unwrap().0;
+            let mut callee = TcpStream::connect(server.to_string()).await.unwrap();
+            dialled.send(()).unwrap();
+            tokio::spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut callee).await });
+        }
+    });
+    let client = Client::new(network());
+    tokio::try_join!(echo(&client, &address), echo(&client, &address)).unwrap();
+    assert!(futures::FutureExt::now_or_never(client.call(&address, &Hang)).is_none());
+    echo(&client, &address).await.unwrap();
+    assert_eq!(dials.try_iter().count(), 2);
+}
+
+#[tokio::test]
 async fn a_restarted_server_is_reached_at_the_first_attempt() {
     let client = Client::new(network());
     let (address, server) = serve_at(network(), &"127.0.0.1:0".into()).await;

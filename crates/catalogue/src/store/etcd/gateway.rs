@@ -52,8 +52,7 @@ fn tls_config(tls: Option<&EtcdTls>) -> Result<ClientConfig, Failure> {
     if let Some(tls) = tls {
         roots.add_parsable_certificates(certificates(&tls.authority)?);
     }
-    #[expect(deprecated, reason = "the other provider needs cmake to build")]
-    let provider = crypto::ring::default_provider();
+    let provider = crypto::aws_lc_rs::default_provider();
     let config = ClientConfig::builder_with_provider(provider.into())
         .with_safe_default_protocol_versions()?
         .with_root_certificates(roots);
