@@ -100,7 +100,7 @@ def test_what_closes_nothing_in_a_root_goes_ahead() -> None:
     staff = write(SCRATCH / "staff.csv", "id,wage\n1,4711\n")
     cluster = Cluster(2, "--load-root", str(ROOT))
     eve = cluster.json("token", "issue", "eve")["token"]
-    cluster.run("load", "pay-of-ann", *wages(file), token=cluster.user("ann"))
+    cluster.run("load", "pay-of-ann", "--edges", file, token=cluster.user("ann"))
     cluster.run("grant", "pay*", *CLOSING)
     cluster.run("load", "pay", "--edges", file, "--vertices", staff)
     cluster.run("load", "public", *wages(file))
@@ -124,6 +124,17 @@ def test_a_user_can_close_a_column_only_once_her_files_of_it_are_gone() -> None:
     assert rows.returncode == 0 and "4711" not in rows.stdout
     assert_refused(cluster, "load", "pay-2", *wages(write(file)), token=ann)
     cluster.run("load", "pay-2", "--edges", file, token=ann)
+
+
+def test_the_operator_too_can_close_a_users_column_only_then() -> None:
+    file = write(ROOT / "pay.csv")
+    cluster = Cluster(2, "--load-root", str(ROOT))
+    ann = cluster.user("ann")
+    cluster.run("load", "pay", *wages(file), token=ann)
+    assert_refused(cluster, "grant", "pay*", *CLOSING)
+    file.unlink()
+    cluster.run("grant", "pay*", *CLOSING)
+    assert_refused(cluster, "load", "pay-2", *wages(write(file)), token=ann)
 
 
 def check_later_root(root: Path) -> None:

@@ -32,17 +32,18 @@ impl Coordinator {
             .because(format!("the coordinator cannot see whether your files are still there: {why}")))
     }
 
-    /// The first of some `paths` that it admits. One that was too long to be recorded whole counts as such.
-    pub(crate) async fn first_in_a_root<'p>(
+    /// Those of the `paths` that no user could load now. One that was too long to be recorded whole is not among them.
+    pub(crate) async fn gone_from_roots(
         &self,
-        paths: &'p BTreeSet<String>,
+        paths: BTreeSet<String>,
         roots: &[String],
-    ) -> Result<Option<&'p String>> {
+    ) -> Result<BTreeSet<String>> {
+        let mut gone = BTreeSet::new();
         for path in paths {
-            if path.ends_with('…') || self.admits(vec![path.clone()], roots).await? {
-                return Ok(Some(path));
+            if !path.ends_with('…') && !self.admits(vec![path.clone()], roots).await? {
+                gone.insert(path);
             }
         }
-        Ok(None)
+        Ok(gone)
     }
 }

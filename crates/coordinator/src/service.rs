@@ -603,17 +603,11 @@ impl Service for Coordinator {
     }
 
     async fn grant(&self, grant: Grant, allows_unknown_columns: bool, roots: &[String]) -> Result<()> {
-        let paths =
-            self.leadership()?.peek(|view| load_roots::paths_closed_by(view, &grant)).unwrap_or_default();
-        let public = self.first_in_a_root(&paths, roots).await?;
+        let paths = self.leadership()?.peek(|view| load_roots::paths_closed_by(view, &grant));
+        let gone = self.gone_from_roots(paths, roots).await?;
         let give = |cluster: &mut Cluster| {
             rights::check_exceptions(cluster.view(), &grant, allows_unknown_columns)?;
-            // A load may have ended meanwhile.
-            let now = load_roots::paths_closed_by(cluster.view(), &grant)?;
-            if let Some(path) = public.or(now.difference(&paths).next()) {
-                return Err(load_roots::still_public(&grant, path));
-            }
-            load_roots::check_grant(cluster.view(), &grant, roots)?;
+            load_roots::check_grant(cluster.view(), &grant, roots, &gone)?;
             cluster.grant(grant.clone()).map(|()| String::new())
         };
         let Grant { granted_by, user, pattern, .. } = &grant;

@@ -3,6 +3,7 @@
 use phantom_api::{ErrorKind, QuotaChange, Result, Token};
 
 use super::Cluster;
+use super::load_records::Told;
 use crate::queries::interrupted;
 
 impl Cluster {
@@ -20,9 +21,9 @@ impl Cluster {
         self.note_revocation(user);
         let error = ErrorKind::Conflict.because("the load was cancelled with its user's token");
         let earlier = interrupted::loads(self.view()).filter(|record| record.user.as_deref() == Some(user));
-        self.fail_interrupted_loads(earlier.map(|record| record.id).collect(), &error);
+        self.fail_interrupted_loads(earlier.map(|record| record.id).collect(), &error, Told::Everyone);
         for key in self.loads.of_user(user).map(|load| load.key.clone()).collect::<Vec<_>>() {
-            self.fail_load(&key, error.clone());
+            self.end_load_with(&key, &error, Told::Everyone);
         }
         Ok(())
     }

@@ -8,11 +8,12 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_api::{Error, ErrorKind, JobId};
+use phantom_api::{Error, JobId};
 use phantom_layout::Mirroring;
 use phantom_protocol::{Event, Order, RunId};
 use tracing::info;
 
+use super::load_records::Told;
 use super::{Access, Cluster};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
@@ -218,11 +219,10 @@ impl Cluster {
         }
     }
 
-    pub(super) fn fail_early_jobs(&mut self, load: &LoadRecord, error: &Error) {
+    pub(super) fn fail_early_jobs(&mut self, load: &LoadRecord, error: &Error, told: Told) {
         for id in self.jobs_awaiting(&load.name, &load.input) {
-            // Any other error may quote paths and cells of files that the job's user cannot read.
             let user = &self.tables.jobs[id].line.user;
-            let is_told = error.kind == ErrorKind::Conflict || user.is_none() || *user == load.user;
+            let is_told = told == Told::Everyone || user.is_none() || *user == load.user;
             let why = if is_told { &error.message } else { "only whoever asked for that load is told why" };
             self.withdraw(id, End::Failed(format!("its snapshot could not be loaded: {why}")));
         }

@@ -13,7 +13,7 @@ use phantom_protocol::RunId;
 
 use super::{Access, Cluster};
 use crate::fingerprint::Fingerprint;
-use crate::queries::interrupted;
+use crate::queries::{interrupted, load_roots};
 use crate::source::Request;
 use crate::tables::records::LoadRecord;
 use crate::work::Load;
@@ -27,6 +27,15 @@ const LEFT_TO_CLIENT: Duration = Duration::from_secs(60);
 
 /// The field of a body that says who asked. No client can send it.
 const ASKER: &str = "user";
+
+/// Who may read why a load has failed, in the error of a job that awaited it.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Told {
+    /// Also the operator. An error may quote paths, cells and grants that no other user may know.
+    Loader,
+    /// Only for a cancellation, whose words are our own.
+    Everyone,
+}
 
 pub(super) fn body_of(request: &Request) -> Option<serde_json::Value> {
     let mut body = serde_json::json!(request.load);
@@ -81,6 +90,7 @@ impl Cluster {
             body: load.body.clone(),
             input: load.input.clone(),
             columns: columns_of(load),
+            reads: load_roots::columns_read(&load.source, &load.asked),
             versions: versions.collect(),
             submitted_at: self.cx.timestamp_of(load.asked_at),
         }
@@ -104,10 +114,10 @@ impl Cluster {
     }
 
     /// Ends the interrupted loads that are `chosen`, and says whether there were any.
-    pub(super) fn fail_interrupted_loads(&mut self, chosen: Vec<RunId>, error: &Error) -> bool {
+    pub(super) fn fail_interrupted_loads(&mut self, chosen: Vec<RunId>, error: &Error, told: Told) -> bool {
         for &id in &chosen {
             let record = self.tables.loads.take(id, &mut self.cx).expect("it is interrupted");
-            self.tell_of_failure(record, error);
+            self.tell_of_failure(record, error, told);
         }
         !chosen.is_empty()
     }
@@ -116,13 +126,13 @@ impl Cluster {
     pub fn note_refused_load(&mut self, request: &Request, refusal: &Error) {
         if !refusal.kind.is_passing() && self.check(Access::Write).is_ok() {
             let load = interrupted::asked_for_by(self.view(), request).map(|record| record.id);
-            self.fail_interrupted_loads(Vec::from_iter(load), refusal);
+            self.fail_interrupted_loads(Vec::from_iter(load), refusal, Told::Loader);
         }
     }
 
     /// Fails the jobs that await a load, and has each of its requests answered with the `error` from now on.
-    pub(super) fn tell_of_failure(&mut self, load: LoadRecord, error: &Error) {
-        self.fail_early_jobs(&load, error);
+    pub(super) fn tell_of_failure(&mut self, load: LoadRecord, error: &Error, told: Told) {
+        self.fail_early_jobs(&load, error, told);
         load.requests.iter().for_each(|it| self.note_outcome(it.ticket.as_ref(), Err(error.clone())));
         self.loads.note_failure(load, error, self.cx.now());
         self.cx.announce_end();

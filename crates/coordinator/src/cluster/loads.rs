@@ -5,6 +5,7 @@ use phantom_layout::Mirroring;
 use phantom_protocol::{Awaited, RunId};
 
 use super::Cluster;
+use super::load_records::Told;
 use crate::definition::Definition;
 use crate::ids::{LoadKey, Name};
 use crate::membership::Suspect;
@@ -97,9 +98,9 @@ impl Cluster {
         let open = name.and_then(|name| view.loads.named(name)).map(|load| load.key.clone());
         let name = mention.name;
         let error = ErrorKind::Conflict.because(format!("the load of {name} was cancelled"));
-        let was_interrupted = self.fail_interrupted_loads(earlier, &error);
+        let was_interrupted = self.fail_interrupted_loads(earlier, &error, Told::Everyone);
         match open {
-            Some(key) => self.fail_load(&key, error),
+            Some(key) => self.end_load_with(&key, &error, Told::Everyone),
             None if was_interrupted => {}
             None => {
                 let kind = if user.is_some() { ErrorKind::Forbidden } else { ErrorKind::NotFound };
@@ -112,8 +113,12 @@ impl Cluster {
     }
 
     pub(super) fn fail_load(&mut self, key: &LoadKey, error: Error) {
+        self.end_load_with(key, &error, Told::Loader);
+    }
+
+    pub(super) fn end_load_with(&mut self, key: &LoadKey, error: &Error, told: Told) {
         self.stop_load(key);
-        self.tell_of_failure(self.record_of(&self.loads[key]), &error);
+        self.tell_of_failure(self.record_of(&self.loads[key]), error, told);
         self.close_load(key);
     }
 

@@ -40,6 +40,7 @@ mod identity;
 mod late_tries;
 mod leeway;
 mod load_records;
+mod load_roots;
 mod long_queues;
 mod losses;
 mod lost_catalogue;

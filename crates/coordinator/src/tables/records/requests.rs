@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use phantom_api::{BatchId, JobId, Resource, Token};
 use phantom_protocol::RunId;
+use phantom_tables::ColumnPlaces;
 use serde::{Deserialize, Serialize};
 
 use crate::fingerprint::Fingerprint;
@@ -62,9 +63,20 @@ pub struct LoadRecord {
     pub input: Fingerprint,
     /// Of all that their jobs were checked against.
     pub columns: Fingerprint,
+    /// What grants are held against while it is interrupted.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub reads: Option<ColumnsRead>,
     /// By path, the version that it reads of each table that has a log.
     pub versions: BTreeMap<String, i64>,
     pub submitted_at: u64,
+}
+
+/// The names of the columns that a load reads from files, and where those lie if it is the operator's.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ColumnsRead {
+    pub of_edges: Vec<String>,
+    pub of_vertices: Vec<String>,
+    pub places: ColumnPlaces,
 }
 
 impl LoadRecord {
