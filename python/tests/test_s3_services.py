@@ -172,6 +172,11 @@ def test_a_profile_gives_the_keys_and_the_region(
             job.save("s3://lake/profile")
 
     monkeypatch.delenv("AWS_PROFILE")
+    for setting in ["role_arn", "sso_session"]:
+        (tmp_path / "config").write_text(f"[default]\nregion = eu-west-1\n{setting} = narrow\n")
+        with pytest.raises(phantom.PhantomError, match="`default` has no keys that it acts with"):
+            job.save("s3://lake/profile")
+
     (tmp_path / "credentials").unlink()
     for setting in ["role_arn", "sso_session", "credential_process"]:
         (tmp_path / "config").write_text(f"[default]\nregion = eu-west-1\n{setting} = narrow\n")

@@ -247,6 +247,9 @@ fn a_user_can_neither_remove_nor_forge_what_another_has_exported() -> Result<()>
     for to in ["exports", "exports/official/monday", "private"] {
         give(to).fail(&["directly in an export root"])?;
     }
+    for to in ["exports/_delta_log", "exports/_versions"] {
+        give(to).fail(&["would mark one around it as a table"])?;
+    }
     give("exports/official").succeed()?;
     export(intruder, "2", "official/monday").succeed().map(drop)
 }

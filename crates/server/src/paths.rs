@@ -59,10 +59,11 @@ impl Server {
         ExportFolder { path, user }: ExportFolder,
     ) -> Result<()> {
         check_destination(&path)?;
-        let failure = |error: phantom_store::Error| match error {
-            phantom_store::Error::Access { outage: None, .. } => ErrorKind::Invalid.because(error),
-            passing => ErrorKind::Unavailable.because(passing),
+        let failure = |error: phantom_store::Error| {
+            let may_pass = error.outage().is_some() || matches!(error, phantom_store::Error::Busy(_));
+            if may_pass { ErrorKind::Unavailable } else { ErrorKind::Invalid }.because(error)
         };
+        phantom_publish::output::check_destination(&path).map_err(failure)?;
         let paths = std::slice::from_ref(&path);
         let locate = Locate(path.clone(), Some(self.export_roots.clone()));
         let (found, _) =

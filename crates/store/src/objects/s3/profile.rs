@@ -64,7 +64,7 @@ impl Profile {
                 "AWS_PROFILE names `{name}`, which AWS's files do not have or cannot be read"
             ))),
             (None, name) => Err(refusal(format!(
-                "the profile `{}` has no keys, and Phantom neither signs in nor assumes its role; \
+                "the profile `{}` has no keys that it acts with, and Phantom neither signs in nor assumes its role; \
                  set the variables that `aws configure export-credentials --format env` prints",
                 name.as_deref().unwrap_or("default")
             ))),
@@ -89,12 +89,21 @@ impl Profile {
 
 /// Whether a profile's setting says who acts, where others such as `region` do not.
 fn is_way_to_keys(setting: &str) -> bool {
-    let starts =
-        ["role_arn", "sso_", "login_session", "credential_process", "web_identity_token_file", "aws_"];
-    starts.iter().any(|start| setting.starts_with(start)) && setting != "aws_account_id"
+    overrides_keys(setting)
+        || setting == "credential_process"
+        || setting.starts_with("aws_") && setting != "aws_account_id"
 }
 
+/// Whether AWS's own tools would go by this setting, and not act with a profile's plain keys.
+fn overrides_keys(setting: &str) -> bool {
+    ["role_arn", "sso_", "login_session", "web_identity_token_file"].iter().any(|it| setting.starts_with(it))
+}
+
+/// Those that it acts with. Keys beside a role only serve to assume that, and may allow far more.
 fn keys_in(values: &Values) -> Option<Arc<AwsCredential>> {
+    if values.keys().any(|name| overrides_keys(name)) {
+        return None;
+    }
     Some(Arc::new(AwsCredential {
         key_id: values.get("aws_access_key_id")?.clone(),
         secret_key: values.get("aws_secret_access_key")?.clone(),
