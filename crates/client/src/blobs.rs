@@ -1,22 +1,21 @@
 //! Fetches blobs from whichever holder answers.
 //!
 //! Every blob has two holders. The first gets a short head start, and then the second is asked too, so a dead or
-//! frozen node costs little time. Where both prove slow, that only doubles their work, so it is left off for a while.
+//! frozen node costs little time. Where both prove slow, that only doubles their work, so the head start is long for a while.
 //! Blobs that many results need, a snapshot's ids, are kept in memory.
 
 use std::collections::{HashMap, HashSet};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Refused, Unavailable};
 use phantom_api::{Blob, CHECKSUM_HEADER, Error, Result};
+use phantom_runtime::holders::first_answer;
 use tokio::sync::Semaphore;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use crate::http;
 
@@ -26,7 +25,9 @@ const HEAD_START: Duration = Duration::from_millis(500);
 const HEALTHY_BYTES_A_HEAD_START: u64 = 1 << 20;
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// After two holders have both worked long on one blob, only one is asked at a time for so many times as long.
+/// After two holders have both worked long on one blob, the first has a head start of so many times as long.
+const SLOW_HEAD_START: u32 = 2;
+/// That holds for so many times as long.
 const PATIENCE: u32 = 8;
 
 /// How many blobs are asked of one node at once. A node has room for only so many connections.
@@ -45,12 +46,18 @@ pub struct Nodes {
     http: reqwest::Client,
     /// Holders that were slow or failed, which are asked last.
     suspects: Arc<Mutex<HashSet<String>>>,
-    /// Until then, a blob's next holder is asked only if the one before has failed.
-    patient_until: Arc<Mutex<Instant>>,
+    patience: Arc<Mutex<Option<Patience>>>,
     /// By holder, the turns to fetch from it.
     turns: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
     cache: Arc<Mutex<Cache>>,
     allowance: Option<Arc<Mutex<Allowance>>>,
+}
+
+/// What has been learnt from two holders that were both slow.
+#[derive(Clone, Copy)]
+struct Patience {
+    head_start: Duration,
+    until: Instant,
 }
 
 /// How many more bytes may be fetched. A blob counts once, however many holders are asked for it.
@@ -100,7 +107,7 @@ impl Nodes {
         Self {
             http,
             suspects: Arc::default(),
-            patient_until: Arc::new(Instant::now().into()),
+            patience: Arc::default(),
             turns: Arc::default(),
             cache: Arc::default(),
             allowance: None,
@@ -174,49 +181,66 @@ impl Nodes {
         received: &AtomicU64,
         ask: impl Fn(&'h str) -> F,
     ) -> Result<Bytes> {
-        let may_go_on = || {
-            received.swap(0, Relaxed) >= HEALTHY_BYTES_A_HEAD_START
-                || Instant::now() < *self.patient_until.lock()
+        let holders = &self.preferred_holders(blob);
+        let has_any_failed = &AtomicBool::new(false);
+        let all_late_at = &OnceLock::new();
+        let ask = |place: usize| {
+            let asked = ask(holders[place]);
+            async move {
+                asked.await.inspect_err(|_| {
+                    has_any_failed.store(true, Relaxed);
+                    self.suspects.lock().insert(holders[place].clone());
+                })
+            }
         };
-        let mut racing = FuturesUnordered::new();
-        let mut failures = Vec::new();
-        for holder in self.preferred_holders(blob) {
-            racing.push(ask(holder).inspect_ok(move |_| _ = self.suspects.lock().remove(holder)));
-            let mut outcome = timeout(HEAD_START, racing.next()).await;
-            while outcome.is_err() && may_go_on() {
-                outcome = timeout(HEAD_START, racing.next()).await;
+        let head_start = |place: usize| async move {
+            self.head_start(received).await;
+            self.suspects.lock().insert(holders[place].clone());
+            if place > 0 && place + 1 == holders.len() {
+                all_late_at.get_or_init(Instant::now);
             }
-            match outcome {
-                Ok(Some(Ok(bytes))) => return Ok(bytes),
-                Ok(Some(Err(failure))) => failures.push(failure),
-                Ok(None) | Err(_) => {}
-            }
-            self.suspects.lock().insert(holder.clone());
-        }
-        let all_late_at = Instant::now();
-        while let Some(outcome) = racing.next().await {
-            match outcome {
-                // A frozen holder would have failed by now, so the loser is at work too, and no worse than the winner.
-                Ok(bytes)
-                    if !racing.is_empty()
-                        && failures.is_empty()
-                        && all_late_at.elapsed() > ANSWER_TIMEOUT =>
-                {
-                    let mut patient_until = self.patient_until.lock();
-                    *patient_until = (Instant::now() + PATIENCE * all_late_at.elapsed()).max(*patient_until);
-                    self.suspects.lock().retain(|suspect| !blob.holders.contains(suspect));
-                    return Ok(bytes);
+        };
+        let is_final = |(_, failure): &(&str, Error)| failure.kind == Refused;
+        let failures = match first_answer(holders.len(), ask, head_start, is_final).await {
+            Ok((place, bytes)) => {
+                self.suspects.lock().remove(holders[place]);
+                let all_late_for = all_late_at.get().map_or(Duration::ZERO, Instant::elapsed);
+                // A frozen holder would have failed by now, so the loser is at work too, or says so.
+                if all_late_for > ANSWER_TIMEOUT && !has_any_failed.load(Relaxed) {
+                    self.note_slow_holders(blob, all_late_for);
                 }
-                Ok(bytes) => return Ok(bytes),
-                Err(failure) => failures.push(failure),
+                return Ok(bytes);
             }
-        }
-        if let Some((_, refusal)) = failures.iter().find(|(_, failure)| failure.kind == Refused) {
+            Err(failures) => failures,
+        };
+        if let Some((_, refusal)) = failures.iter().find(|failure| is_final(failure)) {
             return Err(refusal.clone());
         }
         let failures =
             Vec::from_iter(failures.iter().map(|(holder, failure)| format!("{holder}: {failure}")));
         Err(Unavailable.because(format!("no holder of a part answered ({})", failures.join("; "))))
+    }
+
+    /// Returns once a holder that has just been asked is late. Its bytes are added to `received` as they arrive.
+    async fn head_start(&self, received: &AtomicU64) {
+        let asked_at = Instant::now();
+        let is_patient = |it: Patience| Instant::now() < it.until.min(asked_at + it.head_start);
+        loop {
+            sleep(HEAD_START).await;
+            if received.swap(0, Relaxed) < HEALTHY_BYTES_A_HEAD_START
+                && !self.patience.lock().is_some_and(is_patient)
+            {
+                return;
+            }
+        }
+    }
+
+    /// Notes that all of a blob's holders have worked on it for this `time`.
+    fn note_slow_holders(&self, blob: &Blob, time: Duration) {
+        let new = Patience { head_start: SLOW_HEAD_START * time, until: Instant::now() + PATIENCE * time };
+        let mut patience = self.patience.lock();
+        *patience = patience.filter(|old| old.until > new.until).or(Some(new));
+        self.suspects.lock().retain(|suspect| !blob.holders.contains(suspect));
     }
 
     async fn fetch_from<'h>(
@@ -274,6 +298,17 @@ mod tests {
         sleep(PATIENCE * MINUTE).await;
         assert_eq!(asked(&nodes, [Some(MINUTE), Some(Duration::ZERO)]).await, "ab");
         assert_eq!(asked(&nodes, [Some(MINUTE), Some(Duration::ZERO)]).await, "b");
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_stuck_holder_that_has_passed_for_a_slow_one_is_overtaken_and_then_asked_last() {
+        let nodes = Nodes::trusting(None).unwrap();
+        let stuck = Some(1000 * MINUTE);
+        asked(&nodes, [stuck, Some(MINUTE)]).await;
+        let began = Instant::now();
+        assert_eq!(asked(&nodes, [stuck, Some(Duration::ZERO)]).await, "ab");
+        assert!(began.elapsed() <= SLOW_HEAD_START * MINUTE, "{:?}", began.elapsed());
+        assert_eq!(asked(&nodes, [stuck, Some(Duration::ZERO)]).await, "b");
     }
 
     #[tokio::test(start_paused = true)]

@@ -4,17 +4,16 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
 use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
 use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Column, Field, Kind, decimal};
 use phantom_format::graph::Ranking;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, Route, StoredResult};
+use phantom_runtime::holders::first_answer;
 use phantom_transport::{Client, Request};
 use serde_json::Value;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 /// How long the first node has before a second is asked too. It may be frozen, or only following a long path.
 const HEAD_START: Duration = Duration::from_secs(3);
@@ -84,23 +83,19 @@ pub async fn ask_at<T>(
     request: &impl Request<Response = Result<T, Fault>>,
 ) -> Result<(T, Vec<Bytes>)> {
     let route = &routes[(turn % routes.len() as u64) as usize];
-    let mut untried = route.sources.iter().take(2);
-    let mut asked = FuturesUnordered::new();
-    let mut failure = "no node has them".to_owned();
-    loop {
-        asked.extend(untried.next().map(|node| nodes.call_bulk(node, request, &[])));
-        match timeout(HEAD_START, asked.next()).await {
-            Ok(Some(Ok((Ok(answer), bulk)))) => return Ok((answer, bulk)),
-            Ok(Some(Ok((Err(fault @ (Fault::Input(_) | Fault::OutOfMemory(_))), _)))) => {
-                return Err(ErrorKind::Refused.because(fault));
-            }
-            Ok(Some(Ok((Err(fault), _)))) => failure = fault.to_string(),
-            Ok(Some(Err(error))) => failure = error.to_string(),
-            Ok(None) => {
-                return Err(ErrorKind::Unavailable.because(format!("the rows cannot be read: {failure}")));
-            }
-            Err(_) => {}
-        }
+    let ask = |place: usize| async move {
+        let reply = nodes.call_bulk(&route.sources[place], request, &[]).await;
+        let (answer, bulk) = reply.map_err(|error| Fault::Network(None, error.to_string()))?;
+        Ok((answer?, bulk))
+    };
+    let is_final = |fault: &Fault| matches!(fault, Fault::Input(_) | Fault::OutOfMemory(_));
+    match first_answer(route.sources.len().min(2), ask, |_| sleep(HEAD_START), is_final).await {
+        Ok((_, answer)) => Ok(answer),
+        Err(mut faults) => Err(match faults.pop() {
+            Some(fault) if is_final(&fault) => ErrorKind::Refused.because(fault),
+            Some(fault) => ErrorKind::Unavailable.because(format!("the rows cannot be read: {fault}")),
+            None => ErrorKind::Unavailable.because("the rows cannot be read: no node has them"),
+        }),
     }
 }
 

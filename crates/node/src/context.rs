@@ -11,7 +11,7 @@ use phantom_protocol::memory::Shares;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
 use phantom_runtime::version::BuildId;
-use phantom_storage::{Disk, FreeSpace, Replicas, Store};
+use phantom_storage::{Disk, Failure, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
 
 use crate::backlog::Backlogs;
@@ -158,6 +158,11 @@ impl Context {
             store,
             workers,
         })
+    }
+
+    /// An error of this node's own disk.
+    pub fn own_failure(&self, error: phantom_storage::Error) -> Failure {
+        Failure { node: self.config.address.clone(), error }
     }
 }
 

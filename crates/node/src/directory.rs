@@ -138,7 +138,7 @@ async fn name(
         let ((), answer) = holders::call(&shard.node.client.patient(), &holder, &request, bulk).await?;
         answer.as_chunks().0.iter().map(|[keys, ids]| decode(keys, ids)).collect()
     };
-    let mut named = ask_holders(directory.to_vec(), Some(HEAD_START), ask).await?;
+    let mut named = ask_holders(directory.to_vec(), HEAD_START, ask).await?;
     named.push(own);
     Ok(named)
 }

@@ -1,18 +1,18 @@
 //! Puts a question about some shards to the nodes that store them, with one request for each node.
 
 use std::collections::BTreeMap;
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{BoxFuture, Either, select_ok};
+use futures::future::{BoxFuture, Either};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Fault, Route};
+use phantom_runtime::holders::first_answer;
 use phantom_runtime::memory::Precedence;
 use phantom_transport::{Address, Client, Request, Server};
 use tokio::sync::Semaphore;
-use tokio::time::timeout;
+use tokio::time::sleep;
 
 use crate::context::Context;
 
@@ -25,11 +25,11 @@ const ANSWERED_AT_ONCE: usize = 2;
 /// The head start of a holder when asking twice costs little. A dead one refuses at once, but a frozen one is silent.
 pub const HEAD_START: Duration = Duration::from_secs(1);
 
-/// Calls `ask` for the first source of each route, and for the later ones if that fails. Returns all their answers,
-/// in no order. A source can be given only a `head_start` before the next is asked too.
+/// Calls `ask` for the first source of each route, and for the later ones too if that fails or takes longer than its `head_start`.
+/// Returns all their answers, in no order.
 pub async fn ask_holders<T: Send, F>(
     routes: Vec<Route>,
-    head_start: Option<Duration>,
+    head_start: Duration,
     ask: impl Fn(Address, Vec<Route>) -> F + Sync,
 ) -> Result<Vec<T>, Fault>
 where
@@ -41,7 +41,7 @@ where
 /// Asks each shard's source at position `choice`, and the later ones if that fails.
 fn ask_sources<'a, T: Send + 'a, F>(
     routes: Vec<Route>,
-    head_start: Option<Duration>,
+    head_start: Duration,
     ask: &'a (impl Fn(Address, Vec<Route>) -> F + Sync),
     choice: usize,
 ) -> BoxFuture<'a, Result<Vec<T>, Fault>>
@@ -56,22 +56,16 @@ where
         let Some(source) = source else {
             return Err(Fault::Unreadable(format!("no node has shard {}", routes[0].shard)));
         };
-        let mut first = pin!(ask(source, routes.clone()));
-        if routes.iter().any(|route| route.sources.len() == choice + 1) {
-            return first.await;
-        }
-        let outcome = match head_start {
-            Some(head_start) => timeout(head_start, &mut first).await.ok(),
-            None => Some((&mut first).await),
+        // The later sources count as one holder, since they may differ from shard to shard.
+        let has_later = routes.iter().all(|route| route.sources.len() > choice + 1);
+        let ask = |place| match place {
+            0 => Either::Left(ask(source.clone(), routes.clone())),
+            _ => Either::Right(ask_sources(routes.clone(), head_start, ask, choice + 1)),
         };
-        let later = || ask_sources(routes, head_start, ask, choice + 1);
-        match outcome {
-            // Another holder would refuse it too.
-            Some(outcome @ (Ok(_) | Err(Fault::Input(_)))) => outcome,
-            Some(Err(_)) => later().await,
-            None => {
-                select_ok([Either::Left(first), Either::Right(later())]).await.map(|(answers, _)| answers)
-            }
+        let is_final = |fault: &Fault| matches!(fault, Fault::Input(_));
+        match first_answer(1 + usize::from(has_later), ask, |_| sleep(head_start), is_final).await {
+            Ok((_, answers)) => Ok(answers),
+            Err(mut faults) => Err(faults.pop().expect("a holder was asked")),
         }
     };
     stream::iter(by_source).map(ask_one).buffer_unordered(ASKED_AT_ONCE).try_concat().boxed()

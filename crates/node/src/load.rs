@@ -207,7 +207,8 @@ impl Attempt<'_> {
 
     async fn spill_saved_work(&self) {
         let saved = self.open.saved.clone();
-        self.run.node.workers.blocking(move || saved.spill()).await;
+        // If the disk hangs, the load fails as it next stores anything.
+        let _ = self.run.node.store.writing(move || saved.spill()).await;
         self.run.node.workers.release_memory();
     }
 

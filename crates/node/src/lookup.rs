@@ -22,6 +22,7 @@ use crate::filters::{Condition, Filters, Verdicts};
 use crate::holders::{self, ask_holders};
 use crate::measures::Measurement;
 use crate::used::Elsewhere;
+use crate::watchdog;
 
 /// Preparing a filter takes up to this much for each byte of its text, since two of those can be a member of a list.
 const PREPARING_BYTES_A_LETTER: usize = 8;
@@ -98,8 +99,10 @@ impl Question {
             let answers = self.answer_here(node, &stored_here).await?;
             Ok(Vec::from_iter(stored_here.iter().map(|route| route.shard).zip(answers)))
         };
+        // A second holder has to reshape the columns all over again, so the first has as long as a disk would.
+        let head_start = watchdog::patience(node.config.failure_timeout);
         let ask_elsewhere =
-            ask_holders(stored_elsewhere, None, |source, routes| self.ask_source(node, source, routes));
+            ask_holders(stored_elsewhere, head_start, |source, routes| self.ask_source(node, source, routes));
         let (remote, local) = futures::try_join!(ask_elsewhere, answer_here)?;
         answers.extend(remote.into_iter().chain(local));
         Ok(routes.iter().map(|route| answers.remove(&route.shard).expect("each shard was asked")).collect())

@@ -63,7 +63,7 @@ pub async fn run_within_budget<T: Send + 'static>(
 ) -> Result<T, Fault> {
     node.stopped_runs.wait_until_gone().await;
     // Beside a run that has overdrawn and has yet to reach a safe point, this one would be stopped in its place.
-    while node.computing_runs.any() && node.workers.blocking(|| memory::check(0)).await.is_err() {
+    while node.computing_runs.any() && matches!(node.store.reading(|| memory::check(0)).await, Ok(Err(_))) {
         sleep(ROOM_POLL).await;
     }
     let workers = node.workers.clone();

@@ -215,7 +215,9 @@ mod tests {
             assert!(destinations.turns.turn_at("s3://0").now_or_never().is_some(), "they hold every turn");
             assert!(timeout(MINUTE, caller(0).in_turn(|| ())).await.is_ok(), "they hold every thread");
             assert!(timeout(MINUTE, workers.drive(async {})).await.is_ok(), "they hold every driver");
-            assert!(timeout(MINUTE, workers.blocking(|| ())).await.is_ok(), "they hold every disk thread");
+            #[expect(clippy::disallowed_methods, reason = "it calls no disk")]
+            let on_disk_thread = workers.blocking(|| ());
+            assert!(timeout(MINUTE, on_disk_thread).await.is_ok(), "they hold every disk thread");
         }
 
         // Loads still have both their turns, each with a driver, and jobs have one even if those hang too.

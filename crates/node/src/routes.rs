@@ -4,13 +4,18 @@
 //! computed: the leader names other replicas, and the node stores the same parts again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_protocol::{Event, Fault, RouteVersion};
+use phantom_protocol::{Event, Fault, Route, RouteVersion};
 use phantom_transport::Address;
 use tokio::sync::Notify;
+use tokio::time::sleep;
 
 use crate::run::{Routes, Run};
+
+/// For how long a read goes on by routes that have lost a source, before it begins again. Each new try has twice as long.
+const GRACE: Duration = Duration::from_secs(5);
 
 /// The session [replaces](Self::replace) them, and the pass's tasks follow. Clones share them.
 #[derive(Clone)]
@@ -71,16 +76,40 @@ impl LatestRoutes {
         }
     }
 
-    /// Fails only by the latest routes.
+    /// Fails only by the latest routes. A source that the leader has struck out may never answer, so it is not waited for long.
     async fn read_by_any<T, F>(&self, work: impl Fn(Routes) -> F) -> Result<T, Fault>
     where
         F: Future<Output = Result<T, Fault>>,
     {
+        let mut grace = GRACE;
         loop {
             let (version, routes) = self.0.latest.lock().clone();
-            let outcome = work(routes).await;
-            if outcome.is_ok() || self.version() == version {
-                return outcome;
+            let outdated = async {
+                self.source_struck_out(version, &routes).await;
+                sleep(grace).await;
+            };
+            let outcome = tokio::select! {
+                biased;
+                outcome = work(routes.clone()) => Some(outcome),
+                () = outdated => None,
+            };
+            match outcome {
+                Some(outcome) if outcome.is_ok() || self.version() == version => return outcome,
+                Some(_) => {}
+                None => grace *= 2,
+            }
+        }
+    }
+
+    /// Returns once the latest routes lack a source that these have.
+    async fn source_struck_out(&self, mut version: RouteVersion, routes: &Routes) {
+        let lacks_one = |(old, new): (&Route, &Route)| old.sources.iter().any(|it| !new.sources.contains(it));
+        loop {
+            self.replaced(version).await;
+            let latest;
+            (version, latest) = self.0.latest.lock().clone();
+            if routes.iter().zip(latest.iter()).any(lacks_one) {
+                return;
             }
         }
     }
@@ -130,6 +159,35 @@ mod tests {
             if version == 0 { Err(Fault::Unreadable("it has moved".into())) } else { Ok(version) }
         };
         assert_eq!(routes.read_by_any(read).await.unwrap(), 1);
+    }
+
+    fn from(source: u16) -> Routes {
+        [Route { shard: 0, sources: vec![Address::new("holder", source)], replicas: Vec::new() }].into()
+    }
+
+    /// A read takes so long by the routes of each version. Each try sees them replaced, by those from the `next` source.
+    /// Returns the version by which it ends.
+    async fn ends_by(time: impl Fn(u16) -> Duration, next: impl Fn(u16) -> u16) -> u16 {
+        let routes = &LatestRoutes::new(from(0), Arc::default());
+        let read = async |_| {
+            let version = routes.version().0 as u16;
+            routes.replace(RouteVersion((version + 1).into()), from(next(version)));
+            sleep(time(version)).await;
+            Ok(version)
+        };
+        routes.read_by_any(read).await.unwrap()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_read_does_not_wait_for_a_source_that_the_leader_has_struck_out() {
+        let is_stuck_at_first = |version| if version == 0 { 1000 * GRACE } else { Duration::ZERO };
+        assert_eq!(ends_by(is_stuck_at_first, |_| 1).await, 1);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_long_read_begins_again_only_for_lost_sources_and_ends_however_many_are_lost() {
+        assert_eq!(ends_by(|_| 100 * GRACE, |_| 0).await, 0);
+        assert_eq!(ends_by(|_| 100 * GRACE, |version| version + 1).await, 7);
     }
 
     #[tokio::test]

@@ -188,15 +188,15 @@ impl Session {
                 if let Some(open) = self.node.open_loads.remove(load) {
                     open.saved.discard();
                     let workers = self.node.workers.clone();
-                    self.tasks.spawn(async move {
-                        workers.clone().blocking(move || workers.release_memory()).await
-                    });
+                    let store = self.node.store.clone();
+                    self.tasks
+                        .spawn(async move { _ = store.reading(move || workers.release_memory()).await });
                 }
             }
             Order::SpillLoad(load) => {
                 let saved = self.node.open_loads.of(load).saved.clone();
-                let workers = self.node.workers.clone();
-                let spill = async move { workers.blocking(move || saved.spill()).await };
+                let store = self.node.store.clone();
+                let spill = async move { _ = store.writing(move || saved.spill()).await };
                 self.tasks.spawn(self.node.stopped_runs.followed_by(spill));
             }
             Order::Build(id, order) => self.build(id, order),

@@ -81,11 +81,16 @@ async fn cut(node: &Arc<Context>, Excerpt { blob, omitted, to_merge }: Excerpt) 
     let size = node.store.size(blob).await.map_err(|error| error.to_string())?;
     if 2 * size > Shares::of(node.config.memory).slack / 2 {
         let check = move || memory::check(2 * size as usize);
-        node.workers.blocking(check).await.map_err(|error| error.to_string())?;
+        node.store
+            .reading(check)
+            .await
+            .map_err(|error| error.to_string())?
+            .map_err(|error| error.to_string())?;
     }
     let (stored, room) = node.store.get_to_send(blob).await.map_err(|error| error.to_string())?;
     let cut = move || omit(&stored);
-    Ok(room.fill(node.workers.blocking(cut).await.map_err(|error| error.to_string())?.into()))
+    let excerpt = node.store.reading(cut).await.map_err(|error| error.to_string())?;
+    Ok(room.fill(excerpt.map_err(|error| error.to_string())?.into()))
 }
 
 /// A topology as it arrived.

@@ -74,6 +74,10 @@ pub async fn run(node: &Context) {
 }
 
 /// Keeps the node's figure of its free space up to date, for as long as it is polled.
+#[expect(
+    clippy::disallowed_methods,
+    reason = "nobody waits for it, and the watchdog needs a call that is tried"
+)]
 pub async fn measure_free_space(node: &Context) {
     loop {
         let disk = node.disk.clone();
@@ -107,6 +111,10 @@ pub async fn discard(store: Store, packs: Vec<u64>) {
 }
 
 /// Lists the disk, away from the thread that sends heartbeats.
+#[expect(
+    clippy::disallowed_methods,
+    reason = "it reads no disk, and a node whose disk hangs must still say hello"
+)]
 pub async fn stock(node: &Context) -> Stock {
     let store = node.store.clone();
     node.workers.blocking(move || store.stock()).await

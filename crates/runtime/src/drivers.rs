@@ -4,7 +4,7 @@
 //! started when a future is ready and all the others are busy, up to a fixed number. Beyond that, futures take turns.
 //! No poll may therefore block until another future has been polled. The one exception is the wait for
 //! [spare memory](spare), during which every future that is ready has a thread. The number is also [raised](Drivers::extra)
-//! while [mounts](crate::mounts) hang.
+//! while [mounts](crate::mounts) or the node's own disk hang.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

@@ -5,7 +5,7 @@
 //! [borrows](crate::fork) helpers from one pool that all drivers share, and works beside them.
 //!
 //! Each kind of thread has a fixed limit, however many peers, passes and requests there are. Only
-//! [mounts](crate::mounts) that hang can add to them.
+//! [mounts](crate::mounts) and disks that hang can add to them.
 
 use std::future::poll_fn;
 use std::pin::pin;
@@ -114,6 +114,11 @@ impl Workers {
 
     pub(crate) fn extra_driver(&self) -> Option<ExtraThread> {
         self.drivers.as_ref().map(Drivers::extra)
+    }
+
+    /// As many threads for drivers again, until the result is dropped. It is for when all the others may be stuck on a disk.
+    pub fn relieve_drivers(&self) -> Vec<ExtraThread> {
+        (0..self.threads + SPARE_THREADS).filter_map(|_| self.extra_driver()).collect()
     }
 
     /// How many tasks can run at once.
@@ -330,6 +335,14 @@ impl Workers {
             workers.blocking(call).await
         };
         outcome_of(tokio::spawn(in_turn)).await
+    }
+
+    /// Drops a file, which may wait for its disk, without holding up the caller's runtime.
+    pub fn close<T: Send + 'static>(&self, file: T) {
+        if let (false, Ok(runtime)) = (self.is_simulated(), tokio::runtime::Handle::try_current()) {
+            let workers = self.clone();
+            runtime.spawn(async move { workers.writing(move || drop(file)).await });
+        }
     }
 }
 

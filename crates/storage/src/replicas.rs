@@ -5,14 +5,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{join_all, try_join_all};
-use futures::stream::FuturesUnordered;
-use futures::{StreamExt, TryFutureExt};
+use futures::{FutureExt, StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use phantom_runtime::RunningChecksum;
+use phantom_runtime::holders::first_answer;
 use phantom_transport::{Address, Client};
 use tokio::time::Instant;
 
@@ -120,7 +121,7 @@ impl Replicas {
     async fn first_answer<'a, T, F: Future<Output = Result<T, Failure>>>(
         &self,
         holders: &'a [Address],
-        mut failure: Failure,
+        failure: Failure,
         race: &Race<'_>,
         ask: impl Fn(&'a Address) -> F,
     ) -> Result<(&'a Address, T), Failure> {
@@ -129,24 +130,20 @@ impl Replicas {
         let is_late =
             |holder| self.overtaken.lock().get(holder).is_some_and(|at| at.elapsed() < ASKED_LAST_FOR);
         holders.sort_by_cached_key(|&holder| (is_late(holder), avoided.contains(holder)));
-        let first = holders.first().copied();
-        let mut has_stalled = false;
-        let mut holders = holders.into_iter();
-        let mut asked = FuturesUnordered::new();
-        loop {
-            asked.extend(holders.next().map(|holder| ask(holder).map_ok(move |answer| (holder, answer))));
-            match race.unless_stalled(asked.next()).await {
-                Some(Some(Ok((holder, answer)))) => {
-                    let overtaken = first.filter(|&first| has_stalled && first != holder);
-                    self.overtaken.lock().extend(overtaken.map(|first| (first.clone(), Instant::now())));
-                    return Ok((holder, answer));
+        let has_stalled = AtomicBool::new(false);
+        let stall =
+            |_| race.unless_stalled(std::future::pending::<()>()).map(|_| has_stalled.store(true, Relaxed));
+        match first_answer(holders.len(), |place| ask(holders[place]), stall, |_| false).await {
+            Ok((place, answer)) => {
+                if place > 0 && has_stalled.into_inner() {
+                    self.overtaken.lock().insert(holders[0].clone(), Instant::now());
                 }
-                // A holder that could not be reached is the better explanation: it may still have the blob.
-                Some(Some(Err(other))) if !matches!(failure.error, Error::Unreachable(_)) => failure = other,
-                Some(None) => return Err(failure),
-                Some(Some(Err(_))) => {}
-                None => has_stalled = true,
+                Ok((holders[place], answer))
             }
+            // A holder that could not be reached is the better explanation: it may still have the blob.
+            Err(failures) => Err(failures.into_iter().fold(failure, |earlier, later| {
+                if matches!(earlier.error, Error::Unreachable(_)) { earlier } else { later }
+            })),
         }
     }
 

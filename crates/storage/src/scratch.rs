@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
+use phantom_runtime::Workers;
 use tokio::sync::watch;
 
 use crate::disk::File;
@@ -31,6 +32,7 @@ pub struct Scratch {
     failures: Failures,
     /// The bytes in those of its files that still exist.
     held: Arc<AtomicU64>,
+    closer: Workers,
 }
 
 /// The latest failure of any file of one scratch space.
@@ -46,7 +48,13 @@ impl Failures {
 impl Scratch {
     /// Scratch space on a disk that has no other. A node takes its own from [`crate::Store::scratch`].
     pub fn new(disk: Arc<dyn Disk>) -> Self {
-        Self { disk, next: Arc::default(), failures: Failures::default(), held: Arc::default() }
+        let closer = Workers::inline();
+        Self { disk, next: Arc::default(), failures: Failures::default(), held: Arc::default(), closer }
+    }
+
+    /// Closing a file frees its blocks, which may wait for the disk. Any thread may drop one, even that which sends heartbeats.
+    pub(crate) fn closed_by(self, closer: Workers) -> Self {
+        Self { closer, ..self }
     }
 
     /// The same space, for work whose files count in `held` for as long as they exist.
@@ -76,21 +84,22 @@ impl Scratch {
         let file = self.failures.note(self.disk.create(&name))?;
         // Without a name, its space is freed however the process ends.
         self.failures.note(self.disk.remove(&name))?;
-        Ok(Spill { file, size: AtomicU64::new(0), failures: self.failures.clone(), held: self.held.clone() })
+        Ok(Spill { file: Some(file), size: AtomicU64::new(0), scratch: self.clone() })
     }
 }
 
 /// A temporary file that many threads can use at once. Dropping it frees its space.
 pub struct Spill {
-    file: Box<dyn File>,
+    /// Until it is closed.
+    file: Option<Box<dyn File>>,
     size: AtomicU64,
-    failures: Failures,
-    held: Arc<AtomicU64>,
+    scratch: Scratch,
 }
 
 impl Drop for Spill {
     fn drop(&mut self) {
-        self.held.fetch_sub(self.size(), Relaxed);
+        self.scratch.held.fetch_sub(self.size(), Relaxed);
+        self.scratch.closer.close(self.file.take());
     }
 }
 
@@ -102,16 +111,17 @@ impl Spill {
 
     /// Writes `bytes` and says where.
     pub fn append(&self, bytes: &[u8]) -> io::Result<Extent> {
-        self.held.fetch_add(bytes.len() as u64, Relaxed);
-        self.failures.note(Extent::write(
-            &*self.file,
-            self.size.fetch_add(bytes.len() as u64, Relaxed),
-            bytes,
-        ))
+        self.scratch.held.fetch_add(bytes.len() as u64, Relaxed);
+        let offset = self.size.fetch_add(bytes.len() as u64, Relaxed);
+        self.scratch.failures.note(Extent::write(self.file(), offset, bytes))
     }
 
     /// Reads back, and checks, what one call to [`Self::append`] wrote.
     pub fn read(&self, extent: Extent) -> io::Result<Bytes> {
-        self.failures.note(extent.read(&*self.file))
+        self.scratch.failures.note(extent.read(self.file()))
+    }
+
+    fn file(&self) -> &dyn File {
+        self.file.as_deref().expect("it is open")
     }
 }

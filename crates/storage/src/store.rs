@@ -1,6 +1,7 @@
 //! One node's durable state, behind an async interface.
 //!
-//! The store moves each blocking call of the pack store to a thread that may block. It also fences writers: once it
+//! The store moves each blocking call to a thread that may block, be it of the pack store or of a scratch file. It is thus the
+//! one place that can [free](Store::give_up_waiting) all who wait for a disk that hangs. It also fences writers: once it
 //! has seen an epoch, it refuses writes and syncs on behalf of any earlier one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,8 +12,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_runtime::Workers;
 use phantom_runtime::memory::room_for_task;
+use phantom_runtime::{ExtraThread, Workers};
 use tokio::sync::watch;
 
 use crate::arrivals::Arrivals;
@@ -69,6 +70,8 @@ struct Inner {
     is_given_up: watch::Sender<bool>,
     /// Whether a read has been given up too, and none has returned since.
     has_stuck_read: AtomicBool,
+    /// Loads and passes spill on their drivers' threads, and nothing can free those. These stand in for them.
+    relief: Mutex<Vec<ExtraThread>>,
 }
 
 impl Inner {
@@ -90,6 +93,7 @@ impl Store {
     /// Opens whatever is on the disk, leaving out anything unfinished or unreadable. A folder in another
     /// format is refused with [`Error::Unsupported`].
     pub async fn open(disk: Arc<dyn Disk>, workers: Workers) -> Result<Self> {
+        let scratch = Scratch::new(disk.clone()).closed_by(workers.clone());
         let open = move || -> Result<Inner> {
             check_for_lookalikes(&*disk)?;
             let tries_at_values = AtomicU32::new(0);
@@ -104,11 +108,12 @@ impl Store {
                 tries_at_values,
                 tail: Mutex::default(),
                 epoch,
-                scratch: Scratch::new(disk),
+                scratch,
                 spares: Spares::default(),
                 send_limit: Mutex::default(),
                 is_given_up: watch::Sender::new(false),
                 has_stuck_read: AtomicBool::new(false),
+                relief: Mutex::default(),
             })
         };
         Ok(Self { inner: Arc::new(workers.blocking(open).await?), workers })
@@ -117,15 +122,13 @@ impl Store {
     /// Hands blobs to the disk without waiting for it, unless `epoch` is over.
     pub async fn write(&self, epoch: u64, blobs: Vec<(BlobId, Bytes)>) -> Result<()> {
         self.fence(epoch)?;
-        self.blocking(move |inner| {
-            blobs.iter().try_for_each(|(id, bytes)| inner.pack_store.write(*id, bytes))
-        })
-        .await
+        self.change(move |inner| blobs.iter().try_for_each(|(id, bytes)| inner.pack_store.write(*id, bytes)))
+            .await
     }
 
     /// Succeeds only if all of these blobs will survive a power loss, and `epoch` is not over.
     pub async fn sync(&self, epoch: u64, ids: Vec<BlobId>) -> Result<()> {
-        self.blocking(move |inner| inner.pack_store.sync(&ids)).await?;
+        self.change(move |inner| inner.pack_store.sync(&ids)).await?;
         self.fence(epoch)
     }
 
@@ -137,7 +140,7 @@ impl Store {
     /// Reads up to `most` bytes of a blob. The slice at 0 comes only if the whole blob is sound. The others are not checked, so
     /// their reader must compare the checksum of them all.
     pub async fn slice(&self, id: BlobId, offset: u64, most: usize) -> Result<Slice> {
-        self.reading(move |inner| inner.pack_store.read(id, offset, most)).await
+        self.look(move |inner| inner.pack_store.read(id, offset, most)).await
     }
 
     /// Checks a blob in little memory, and returns its size.
@@ -148,7 +151,7 @@ impl Store {
     /// As [`get`](Self::get). The thread that reads the disk cannot be stopped at the memory limit, so the caller makes room for it.
     pub(crate) async fn get_with_room(&self, id: BlobId) -> Result<Bytes> {
         let room = room_for_task(async { self.size(id).await.unwrap_or(0) as usize }).await;
-        self.reading(move |inner| {
+        self.look(move |inner| {
             let _room = room;
             Ok(inner.pack_store.read(id, 0, usize::MAX)?.bytes)
         })
@@ -157,7 +160,7 @@ impl Store {
 
     /// The size of a blob that is here.
     pub async fn size(&self, id: BlobId) -> Result<u64> {
-        self.reading(move |inner| inner.pack_store.size(id)).await
+        self.look(move |inner| inner.pack_store.size(id)).await
     }
 
     /// As [`get`](Self::get), for a blob that is to be sent to another node. It first waits for room within the
@@ -192,7 +195,7 @@ impl Store {
 
     /// The pieces that are here of one shard, in order.
     pub async fn pieces(&self, object: Object, shard: u32) -> Result<Vec<u64>> {
-        self.reading(move |inner| Ok(inner.pack_store.pieces(object, shard)?)).await
+        self.look(move |inner| Ok(inner.pack_store.pieces(object, shard)?)).await
     }
 
     /// All that is here. It touches no disk, but takes a millisecond for every few thousand objects.
@@ -213,7 +216,7 @@ impl Store {
 
     /// Deletes whole objects, as [`retain`](Self::retain) would but without looking at the others.
     pub async fn delete(&self, objects: BTreeSet<Object>) -> Result<()> {
-        self.blocking(move |inner| inner.pack_store.delete(&objects)).await
+        self.change(move |inner| inner.pack_store.delete(&objects)).await
     }
 
     /// Gives another store, durably, every blob here that it lacks, and raises its numbers to these. What cannot be read is
@@ -283,7 +286,7 @@ impl Store {
 
     /// Merges small packs, if they have become many. Call it now and then.
     pub async fn compact(&self) -> Result<()> {
-        self.blocking(|inner| inner.pack_store.merge_small_packs()).await
+        self.change(|inner| inner.pack_store.merge_small_packs()).await
     }
 
     /// Lets the tables that locate blobs take this much memory. The rest are read when they are needed.
@@ -299,12 +302,12 @@ impl Store {
     /// Deletes every (object, shard) that `keep` rejects, synced or not. One that shared a file with
     /// others may reappear after a restart, to be deleted again.
     pub async fn retain(&self, keep: impl Fn(Object, u32) -> bool + Send + 'static) -> Result<()> {
-        self.blocking(move |inner| inner.pack_store.retain(keep)).await
+        self.change(move |inner| inner.pack_store.retain(keep)).await
     }
 
     /// Reads every blob once, no faster than the given rate, and returns those that were damaged or unreadable.
     pub async fn scrub(&self, bytes_per_second: u64) -> Vec<BlobId> {
-        if let Err(error) = self.blocking(|inner| inner.pack_store.scrub_tables()).await {
+        if let Err(error) = self.change(|inner| inner.pack_store.scrub_tables()).await {
             tracing::warn!(%error, "cannot rewrite a pack");
         }
         let start = tokio::time::Instant::now();
@@ -316,7 +319,7 @@ impl Store {
                 let part = self.part_to_scrub(pack, from).await;
                 next = part.next;
                 for (id, place) in part.blobs {
-                    match self.reading(move |inner| inner.pack_store.scrub_blob(pack, id, place)).await {
+                    match self.look(move |inner| inner.pack_store.scrub_blob(pack, id, place)).await {
                         Ok(size) => read += (size as usize).max(LEAST_READ),
                         Err(Error::Damaged(id)) => damaged.push(id),
                         Err(_) => {}
@@ -332,11 +335,11 @@ impl Store {
     /// A table that keeps failing has its pack rewritten, which checks the blobs, or withheld.
     async fn part_to_scrub(&self, pack: PackId, from: u64) -> Part {
         for _ in 0..TRIES_AT_A_PART {
-            if let Ok(part) = self.blocking(move |inner| inner.pack_store.part_to_scrub(pack, from)).await {
+            if let Ok(part) = self.change(move |inner| inner.pack_store.part_to_scrub(pack, from)).await {
                 return part;
             }
             tokio::time::sleep(PAUSE_AFTER_FAILURE).await;
-            if let Err(error) = self.blocking(move |inner| inner.pack_store.scrub_table(pack)).await {
+            if let Err(error) = self.change(move |inner| inner.pack_store.scrub_table(pack)).await {
                 tracing::warn!(%error, "cannot rewrite a pack");
             }
         }
@@ -353,12 +356,12 @@ impl Store {
 
     /// Tries again to read what the disk has failed to, so that it counts again. Says whether some is still expected back.
     pub async fn retry_unreadable(&self) -> Result<bool> {
-        self.blocking(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_expected_back)?)).await
+        self.change(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_expected_back)?)).await
     }
 
     /// The same for what has been delivered wrong too often to be expected back.
     pub async fn retry_rotten(&self) -> Result<()> {
-        self.blocking(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_rotten).map(drop)?)).await
+        self.change(|inner| Ok(inner.pack_store.retry_withheld(Withheld::is_rotten).map(drop)?)).await
     }
 
     /// Deletes [rotten packs](Stock::rotten_packs). The caller must know that all data has its copies without them.
@@ -366,10 +369,8 @@ impl Store {
         let first_own = self.number(FIRST_OWN_PACK);
         let is_own = move |pack: PackId| first_own.is_some_and(|first| pack.0 >= first);
         let mut packs = packs.into_iter().map(PackId);
-        self.blocking(move |inner| {
-            Ok(packs.try_for_each(|pack| inner.pack_store.discard(pack, is_own(pack)))?)
-        })
-        .await
+        self.change(move |inner| Ok(packs.try_for_each(|pack| inner.pack_store.discard(pack, is_own(pack)))?))
+            .await
     }
 
     /// While this is set, every call that needs the disk fails, and so do those that are waiting for it. Other nodes
@@ -377,7 +378,9 @@ impl Store {
     /// only takes no writes may have the last copy of something.
     pub fn give_up_waiting(&self, is_given_up: bool) {
         self.inner.has_stuck_read.fetch_and(is_given_up, SeqCst);
-        self.inner.is_given_up.send_if_modified(|was| std::mem::replace(was, is_given_up) != is_given_up);
+        if self.inner.is_given_up.send_if_modified(|was| std::mem::replace(was, is_given_up) != is_given_up) {
+            *self.inner.relief.lock() = if is_given_up { self.workers.relieve_drivers() } else { Vec::new() };
+        }
     }
 
     /// Waits until a blob has failed to be read, or can be read again, which makes the last inventory out of date.
@@ -395,7 +398,7 @@ impl Store {
         if !self.inner.numbers.lock().is_empty() {
             return Ok(());
         }
-        self.blocking(|inner| inner.with_values(|_| Ok(()))).await
+        self.change(|inner| inner.with_values(|_| Ok(()))).await
     }
 
     /// The same, for as long as it takes to give up on numbers that keep failing their checksums.
@@ -420,18 +423,18 @@ impl Store {
             return Ok(());
         }
         let name = name.to_owned();
-        self.blocking(move |inner| inner.with_values(|values| values.raise(&name, number))).await
+        self.change(move |inner| inner.with_values(|values| values.raise(&name, number))).await
     }
 
     /// Removes some numbers durably, all or none.
     pub async fn remove_numbers(&self, names: &'static [&str]) -> Result<()> {
-        self.blocking(move |inner| inner.with_values(|values| values.remove(names))).await
+        self.change(move |inner| inner.with_values(|values| values.remove(names))).await
     }
 
     /// Adds notes durably to a series of which only a base and the latest are kept. Says whether the disk lacks the base,
     /// or some of the notes since.
     pub async fn extend_tail(&self, notes: Vec<Note>) -> Result<bool> {
-        self.blocking(move |inner| {
+        self.change(move |inner| {
             let mut tail = inner.tail.lock();
             tail.keep(&*inner.pack_store.disk, notes)?;
             Ok(tail.lacks_base())
@@ -441,13 +444,13 @@ impl Store {
 
     /// What the tail can still take.
     pub async fn tail_room(&self) -> Result<TailRoom> {
-        self.blocking(move |inner| Ok(inner.tail.lock().room(&*inner.pack_store.disk))).await
+        self.change(move |inner| Ok(inner.tail.lock().room(&*inner.pack_store.disk))).await
     }
 
     /// A few megabytes of those notes, the oldest first. `age` counts back from the latest such part, as far as any is kept, and
     /// then goes through the base.
     pub async fn tail(&self, age: usize) -> Result<Option<Vec<Bytes>>> {
-        self.blocking(move |inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk, age)?)).await
+        self.change(move |inner| Ok(inner.tail.lock().read(&*inner.pack_store.disk, age)?)).await
     }
 
     /// Reads the base and the notes since, at about this speed. Says whether they have newly been found damaged, and need another base.
@@ -455,7 +458,7 @@ impl Store {
         let mut piece = 0;
         loop {
             match self
-                .blocking(move |inner| Ok(inner.tail.lock().scrub(&*inner.pack_store.disk, piece)?))
+                .change(move |inner| Ok(inner.tail.lock().scrub(&*inner.pack_store.disk, piece)?))
                 .await?
             {
                 Scrubbed::Sound(bytes) => {
@@ -478,7 +481,7 @@ impl Store {
         self.raise(EPOCH, self.epoch()).await
     }
 
-    /// Temporary space on the same disk.
+    /// Temporary space on the same disk. Call it from a driver, or through [`writing`](Self::writing) and [`reading`](Self::reading).
     pub fn scratch(&self) -> Scratch {
         self.inner.scratch.clone()
     }
@@ -506,7 +509,7 @@ impl Store {
         &self,
         call: impl FnOnce(&PackStore) -> Result<()> + Send + 'static,
     ) -> Result<()> {
-        self.blocking(move |inner| call(&inner.pack_store)).await
+        self.change(move |inner| call(&inner.pack_store)).await
     }
 
     /// Fails if `epoch` is older than the highest that this node has seen.
@@ -515,24 +518,34 @@ impl Store {
         if epoch < highest { Err(Error::Fenced { epoch, highest }) } else { Ok(()) }
     }
 
-    async fn blocking<T: Send + 'static>(
+    async fn change<T: Send + 'static>(
         &self,
         call: impl FnOnce(&Inner) -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let inner = self.inner.clone();
+        self.writing(move || call(&inner)).await?
+    }
+
+    async fn look<T: Send + 'static>(
+        &self,
+        call: impl FnOnce(&Inner) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let inner = self.inner.clone();
+        self.reading(move || call(&inner)).await?
+    }
+
+    /// Makes a `call` that may write to the disk. It fails only if the disk has been [given up](Self::give_up_waiting).
+    pub async fn writing<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Result<T> {
         let mut is_given_up = self.inner.is_given_up.subscribe();
         tokio::select! {
             biased;
             _ = is_given_up.wait_for(|&is_given_up| is_given_up) => Err(hangs()),
-            outcome = self.workers.writing(move || call(&inner)) => outcome,
+            outcome = self.workers.writing(call) => Ok(outcome),
         }
     }
 
-    /// As [`Self::blocking`], for a call that changes nothing.
-    async fn reading<T: Send + 'static>(
-        &self,
-        call: impl FnOnce(&Inner) -> Result<T> + Send + 'static,
-    ) -> Result<T> {
+    /// The same for a call that changes nothing, or that only needs one of the disk's threads.
+    pub async fn reading<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Result<T> {
         if self.inner.has_stuck_read.load(SeqCst) {
             return Err(hangs());
         }
@@ -547,13 +560,13 @@ impl Store {
             }
         };
         let read = move || {
-            let outcome = call(&inner);
+            let outcome = call();
             inner.has_stuck_read.store(false, SeqCst);
             outcome
         };
         tokio::select! {
             biased;
-            outcome = self.workers.blocking(read) => outcome,
+            outcome = self.workers.blocking(read) => Ok(outcome),
             () = give_up => Err(hangs()),
         }
     }

@@ -100,8 +100,9 @@ pub use scenario::{
 pub use seats::{Blow, builders_after};
 pub use segments::segment_storm;
 pub use sickness::{
-    Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
-    one_disk_sickens, repair_while_most_disks_hang, tables_rot_on_a_read_only_disk,
+    Sickness, every_disk_sickens, filters_beside_a_hung_disk, jobs_while_no_disk_can_be_read,
+    jobs_while_too_few_disks_can_store, one_disk_sickens, repair_while_most_disks_hang,
+    tables_rot_on_a_read_only_disk,
 };
 pub use silences::{Cost, Silence, UNSAVED, cost_of_silence};
 pub use slowness::{Ailment, slow_nodes_during};

@@ -83,6 +83,32 @@ pub fn one_disk_sickens(sickness: Sickness, seed: u64) -> Result<()> {
     workload.end(other).map(drop)
 }
 
+/// One disk hangs for good, and groups of one node then ask its node and the others about a column. That may have been
+/// reshaped before, but is in no cache. The jobs must end all the same.
+pub fn filters_beside_a_hung_disk(seed: u64) -> Result<()> {
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let nodes: usize = random.random_range(4..=5);
+    let sick = random.random_range(0..nodes);
+    let groups = NonZeroU32::new(nodes as u32);
+    let spec = Spec::new(Model::Payments, 2000);
+    let (mut workload, course) =
+        begin_with(spec, Sickness::Hung, nodes, sick..sick + 1, Course::DueAfter(u64::MAX), random)?;
+    let jobs = |filter: &str| -> Result<Vec<Job>> {
+        let job = |name| json!({"name": name, "algorithm": name, "where": filter});
+        Ok(serde_json::from_value(["cc", "kcore", "pagerank", "communities", "scc"].map(job).into())?)
+    };
+    let first_filter = if seed.is_multiple_of(2) { "risk < 0.5" } else { "id <> 1" };
+    workload.run(&jobs(first_filter)?, None, true, false, groups)?;
+    course.set(Course::DueAfter(0));
+    let began = workload.client.world.now();
+    workload.run(&jobs("risk < 0.9")?, None, false, false, groups)?;
+    let took = workload.client.world.now() - began;
+    ensure!(course.get() == Course::Sick && took < NOTICE, "the jobs took {took:?}");
+    course.set(Course::Over);
+    workload.client.wait(NOTICE)?;
+    workload.end(sick).map(drop)
+}
+
 /// All disks fall sick at once, for longer than a lost shard is waited for. No node may be evicted, and afterwards all
 /// data must be there again. Only late disks need their nodes restarted.
 pub fn every_disk_sickens(sickness: Sickness, seed: u64) -> Result<()> {
@@ -220,12 +246,23 @@ fn begin(
     course: Course,
     random: &mut SmallRng,
 ) -> Result<(Workload, Rc<Cell<Course>>)> {
+    begin_with(Spec::new(Model::Rmat, 1000), sickness, nodes, sick, course, random)
+}
+
+fn begin_with(
+    graph: Spec,
+    sickness: Sickness,
+    nodes: usize,
+    sick: Range<HostId>,
+    course: Course,
+    random: &mut SmallRng,
+) -> Result<(Workload, Rc<Cell<Course>>)> {
     let shape = Shape::plain(nodes, 2);
     let course = Rc::new(Cell::new(course));
     let adversary =
         SickDisks { sickness, nodes: sick, course: course.clone(), since: None, late_disks: Vec::new() };
     let client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary);
-    Ok((Workload::begin(client, Spec::new(Model::Rmat, 1000), "partial", &jobs()?)?, course))
+    Ok((Workload::begin(client, graph, "partial", &jobs()?)?, course))
 }
 
 #[derive(Clone, Copy, PartialEq)]

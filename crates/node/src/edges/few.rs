@@ -179,7 +179,7 @@ async fn read(
         Ok(vec![has_sent.then(|| decode(&bulk, sent_columns)).transpose()?])
     };
     let routes = places.keys().map(|&shard| query.routes[shard as usize].clone()).collect();
-    let Some(parts) = Option::<Vec<_>>::from_iter(ask_holders(routes, Some(HEAD_START), ask).await?) else {
+    let Some(parts) = Option::<Vec<_>>::from_iter(ask_holders(routes, HEAD_START, ask).await?) else {
         return Ok(None);
     };
     let numbers = |at: usize| parts.iter().flat_map(move |part| numbers_of(&part[at]));
@@ -217,7 +217,7 @@ async fn name(
         Ok(Vec::from_iter(routes.iter().map(|route| route.shard).zip(columns)))
     };
     let routes = wanted.keys().map(|&shard| query.routes[shard as usize].clone()).collect();
-    let named = BTreeMap::from_iter(ask_holders(routes, Some(HEAD_START), ask).await?);
+    let named = BTreeMap::from_iter(ask_holders(routes, HEAD_START, ask).await?);
     if wanted.iter().any(|(shard, indices)| named.get(shard).map(Column::len) != Some(indices.len())) {
         return Ok(None);
     }

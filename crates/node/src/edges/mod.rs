@@ -165,7 +165,7 @@ pub async fn find(
         };
         Ok(holders::call(&node.client, &holder, &request, &[]).await?.0)
     };
-    ask_holders(directory.to_vec(), Some(HEAD_START), locate).await
+    ask_holders(directory.to_vec(), HEAD_START, locate).await
 }
 
 async fn gather(
@@ -257,8 +257,7 @@ async fn find_cutoffs(
         Ok(holders::call(&node.client, &holder, &FindCutoffs { query: query.clone(), places }, &[]).await?.0)
     };
     let shards = places.keys().filter(|_| query.latest.is_some());
-    ask_holders(shards.map(|&shard| query.routes[shard as usize].clone()).collect(), Some(HEAD_START), ask)
-        .await
+    ask_holders(shards.map(|&shard| query.routes[shard as usize].clone()).collect(), HEAD_START, ask).await
 }
 
 /// Has the holders of some shards scan them. Returns each shard's count, and the columns of its page if it has one.
@@ -285,7 +284,7 @@ async fn scan(
         request.shards.into_iter().zip(counts).map(answer).collect()
     };
     let routes = pages.keys().map(|&shard| query.routes[shard as usize].clone()).collect();
-    let answers = BTreeMap::from_iter(ask_holders(routes, Some(HEAD_START), ask).await?);
+    let answers = BTreeMap::from_iter(ask_holders(routes, HEAD_START, ask).await?);
     if answers.len() == pages.len() { Ok(answers) } else { Err(malformed()) }
 }
 

@@ -6,6 +6,8 @@
 //! A starved host must not make a sound disk look slow. So the upper bound counts only the time in which the disk was
 //! waited for, less that in which the writing thread ran or stood in a run queue.
 
+#![expect(clippy::disallowed_methods, reason = "a measurement must not queue, and has a deadline of its own")]
+
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;

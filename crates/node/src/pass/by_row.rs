@@ -41,8 +41,10 @@ pub async fn run(
     let scratch_failure = run.node.store.scratch().next_failure();
 
     let fetched = Arc::default();
+    let gauge = is_first.then(|| gauges::report_long_reading(run));
     let (reader, input) =
         Reading { run, graph, order, routes, fetched: &fetched }.of_one_job(&mut rounds).await?;
+    drop(gauge);
     let supersteps = AtomicU64::new(0);
     let progress = &|| {
         let superstep = supersteps.fetch_add(1, Relaxed) + 1;

@@ -66,9 +66,10 @@ pub async fn run(
     let mut rounds = of_rounds.clone().map(|exchange| Rounds::new(exchange, run.node.workers.clone(), ()));
     let fetched = Arc::default();
     let reading = Reading { run, graph: &graph, order: &order, routes: &routes, fetched: &fetched };
+    let gauge = (graph.peers.rank == 0).then(|| gauges::report_long_reading(run));
     let Prepared { lookups, inputs, layout, neighbourhood } =
         reading.prepare(attempt, rounds.as_mut()).await?;
-    drop(rounds);
+    drop((gauge, rounds));
     let sent_in_rounds = of_rounds.map_or(0, |exchange| exchange.stats().bytes_sent) + fetched.load(Relaxed);
 
     // Reading the inputs leaves free memory on the heap, which the large arrays of the pass could not reuse.

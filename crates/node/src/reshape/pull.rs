@@ -220,7 +220,7 @@ async fn first_answer<F: Future<Output = Result<Answer, Fault>> + Send>(
             }
         }
     };
-    Ok(ask_holders(vec![route], Some(pace.hedge_delay()), timed).await?.remove(0))
+    Ok(ask_holders(vec![route], pace.hedge_delay(), timed).await?.remove(0))
 }
 
 #[cfg(test)]

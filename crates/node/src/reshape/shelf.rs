@@ -210,13 +210,18 @@ impl ShelfFile {
         let file = self.clone();
         let scratch = node.store.scratch();
         let has_room = node.reshaping.shelves.have_room_for(self, free_bytes(node));
-        let keep = move |bytes: Bytes| {
-            has_room.then(|| file.append(&scratch, &bytes)).flatten().unwrap_or_else(|| {
-                file.has_overflowed.store(true, Relaxed);
+        let lists = Vec::from_iter(lists.into_iter().map(B::into));
+        let to_write = if has_room { lists.clone() } else { Vec::new() };
+        let write = move || Vec::from_iter(to_write.iter().map(|bytes| file.append(&scratch, bytes)));
+        // A disk that hangs takes nothing, like one that is full.
+        let mut written = node.store.writing(write).await.unwrap_or_default().into_iter();
+        let kept = |bytes| {
+            written.next().flatten().unwrap_or_else(|| {
+                self.has_overflowed.store(true, Relaxed);
                 Kept::InMemory(bytes)
             })
         };
-        node.workers.writing(move || lists.into_iter().map(B::into).map(keep).collect()).await
+        lists.into_iter().map(kept).collect()
     }
 
     fn append(&self, scratch: &Scratch, bytes: &[u8]) -> Option<Kept> {
@@ -262,7 +267,7 @@ pub async fn read(node: &Context, snapshot: RunId, wanted: Vec<Kept>) -> Result<
         let _room = room;
         wanted.into_iter().map(read_one).collect::<Result<_, _>>()
     };
-    node.workers.blocking(read_all).await.map_err(|error| {
+    node.store.reading(read_all).await.map_err(|error| node.own_failure(error))?.map_err(|error| {
         node.reshaping.shelves.forget(snapshot);
         Fault::Unreadable(format!("a scratch file at {} cannot be read: {error}", node.config.address))
     })
@@ -271,6 +276,25 @@ pub async fn read(node: &Context, snapshot: RunId, wanted: Vec<Kept>) -> Result<
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn nobody_waits_for_a_shelf_on_a_disk_that_has_been_given_up() {
+        let gate = Arc::new(Semaphore::new(1));
+        let workers = phantom_runtime::Workers::inline_behind(gate.clone());
+        let disk = Arc::new(phantom_storage::MemoryDisk::default());
+        let network = phantom_transport::Network::in_process();
+        let node = &Context::open(crate::Config::for_tests(), network, disk, workers).await.unwrap();
+        let file = Arc::<ShelfFile>::default();
+        let earlier = file.keep(node, vec!["earlier"]).await;
+
+        gate.forget_permits(1);
+        let give_up = sleep(TIDY_INTERVAL).map(|()| node.store.give_up_waiting(true));
+        let all =
+            futures::future::join3(file.keep(node, vec!["later"]), read(node, RunId(1), earlier), give_up);
+        let (later, earlier, ()) = tokio::time::timeout(LONGEST_IDLE, all).await.expect("they still wait");
+        assert_eq!(read(node, RunId(1), later).await.unwrap(), ["later"]);
+        assert_eq!(earlier.unwrap_err().culprit(), Some(&node.config.address));
+    }
 
     #[test]
     fn the_columns_of_all_snapshots_share_one_half_of_the_disk() {

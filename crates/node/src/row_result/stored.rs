@@ -15,7 +15,7 @@ use phantom_format::columns::Column;
 use phantom_format::graph::RowBatch;
 use phantom_protocol::{Answer, Fault};
 use phantom_runtime::memory::with_room;
-use phantom_storage::{Extent, Failure, Object, Spill};
+use phantom_storage::{Extent, Object, Spill};
 
 use crate::row_reader::RowReader;
 use crate::run::{Routes, Run};
@@ -87,11 +87,8 @@ impl StoredRows {
         for (local_shard, route) in routes.iter().enumerate() {
             for (number, batches) in (0..).zip(self.pieces(local_shard)) {
                 let file = self.file.clone();
-                let piece = run.node.workers.blocking(move || read(&file, &batches)).await;
-                let piece = piece.map_err(|error| Failure {
-                    node: run.node.config.address.clone(),
-                    error: (&error).into(),
-                })?;
+                let piece = run.node.store.reading(move || Ok(read(&file, &batches)?)).await;
+                let piece = piece.flatten().map_err(|error| run.node.own_failure(error))?;
                 upload.add(output.blob(route.shard, number), piece, &route.replicas).await?;
             }
         }

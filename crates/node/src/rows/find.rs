@@ -56,7 +56,7 @@ pub async fn find(node: &Context, request: &PickRows, search: Search) -> Result<
         let request = FindRows { result: request.result.clone(), search: search.clone(), routes };
         async move { Ok(holders::call(&node.client, &holder, &request, &[]).await?.0) }
     };
-    ask_holders(request.routes.clone(), Some(HEAD_START), ask).await
+    ask_holders(request.routes.clone(), HEAD_START, ask).await
 }
 
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {

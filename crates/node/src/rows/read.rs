@@ -90,7 +90,7 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
     for is_known_to_fit in [false, true] {
         let ask = |holder, routes| ask(holder, routes, is_known_to_fit);
         let mut withheld_bytes = 0;
-        for gathered in ask_holders(std::mem::take(&mut routes), Some(HEAD_START), ask).await? {
+        for gathered in ask_holders(std::mem::take(&mut routes), HEAD_START, ask).await? {
             match gathered {
                 Gathered::Shard(shard, columns) => {
                     allowance.spend(columns.iter().map(|it| it.column.memory()).sum())?;

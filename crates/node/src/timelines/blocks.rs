@@ -84,7 +84,7 @@ pub async fn fetch(
             }
         };
         let routes = unread.keys().map(|&shard| preferring(node, &directory[shard as usize])).collect();
-        let answers = ask_holders(routes, Some(HEAD_START), ask).await?;
+        let answers = ask_holders(routes, HEAD_START, ask).await?;
         unread.clear();
         for (holder, rows, next) in answers {
             unread.extend(next.map(|chunk| (holder, chunk)));

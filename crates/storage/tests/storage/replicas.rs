@@ -225,6 +225,25 @@ async fn a_disk_that_has_been_given_up_is_read_again_once_a_late_read_has_return
 }
 
 #[tokio::test]
+async fn a_node_still_computes_answers_while_its_drivers_are_stuck_on_a_disk_that_has_been_given_up() {
+    let workers = Workers::new(1);
+    let store = Store::open(Arc::new(MemoryDisk::default()), workers.clone()).await.unwrap();
+    let mut hangs = Vec::new();
+    for _ in 0..3 {
+        let (hang, answer) = std::sync::mpsc::channel::<()>();
+        let (begun, has_begun) = tokio::sync::oneshot::channel();
+        let workers = workers.clone();
+        tokio::spawn(async move { workers.drive(async move { (begun.send(()), answer.recv()) }).await });
+        has_begun.await.unwrap();
+        hangs.push(hang);
+    }
+    let mut answer = std::pin::pin!(workers.drive(async {}));
+    assert!(tokio::time::timeout(Duration::from_millis(100), &mut answer).await.is_err(), "a thread is left");
+    store.give_up_waiting(true);
+    tokio::time::timeout(Duration::from_secs(300), answer).await.expect("it has no thread");
+}
+
+#[tokio::test]
 async fn a_repair_of_very_many_blobs_writes_several_packs_so_that_no_table_grows_large() {
     const SHARDS: u32 = 9;
     const PIECES: u32 = 4000;

@@ -1,8 +1,9 @@
 //! Disks that are read-only, hung, absent, unreadable or late, in simulation.
 
 use phantom_simulation::{
-    Sickness, every_disk_sickens, jobs_while_no_disk_can_be_read, jobs_while_too_few_disks_can_store,
-    one_disk_sickens, repair_while_most_disks_hang, sick_storm, tables_rot_on_a_read_only_disk,
+    Sickness, every_disk_sickens, filters_beside_a_hung_disk, jobs_while_no_disk_can_be_read,
+    jobs_while_too_few_disks_can_store, one_disk_sickens, repair_while_most_disks_hang, sick_storm,
+    tables_rot_on_a_read_only_disk,
 };
 use rayon::prelude::*;
 
@@ -68,6 +69,11 @@ fn jobs_wait_while_all_disks_but_one_are_read_only() {
 #[test]
 fn jobs_wait_and_copies_are_missing_while_all_disks_but_one_hang() {
     check_seeds(|seed| jobs_while_too_few_disks_can_store(Sickness::Hung, seed));
+}
+
+#[test]
+fn filtered_jobs_in_groups_end_while_a_disk_hangs() {
+    check_seeds(filters_beside_a_hung_disk);
 }
 
 #[test]
