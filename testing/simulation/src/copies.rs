@@ -165,7 +165,7 @@ fn are_all_up(status: &Status) -> bool {
     status.nodes.iter().all(|node| node.state == ProcessState::Up && node.left_out.is_none())
 }
 
-fn until(workload: &mut Workload, holds: impl Fn(&Status) -> bool) -> Result<()> {
+pub fn until(workload: &mut Workload, holds: impl Fn(&Status) -> bool) -> Result<()> {
     loop {
         let status = workload.status()?;
         if holds(&status) {

@@ -27,6 +27,7 @@ mod cramped;
 mod embedded;
 mod faltering;
 mod faults;
+mod folders;
 mod forgetting;
 mod garbage;
 mod greetings;
@@ -65,6 +66,7 @@ pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
 pub use embedded::embedded_store_storm;
 pub use faltering::{faltering_rack, faltering_rack_is_repaired_at_once};
+pub use folders::{node_is_ready_on_another_folder, partners_are_drained_on_other_folders};
 pub use forgetting::{
     batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
     new_leader_confirms_a_batch_without_a_tail, new_leader_removes_on_full_disks,
@@ -104,7 +106,7 @@ pub use sickness::{
     jobs_while_too_few_disks_can_store, one_disk_sickens, repair_while_most_disks_hang,
     tables_rot_on_a_read_only_disk,
 };
-pub use silences::{Cost, Silence, UNSAVED, cost_of_silence};
+pub use silences::{Cost, Silence, UNSAVED, cost_of_silence, silent_node_is_drained};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

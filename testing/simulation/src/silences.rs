@@ -13,6 +13,7 @@ use rand::{Rng, SeedableRng};
 use serde_json::json;
 
 use crate::client::Client;
+use crate::copies::until;
 use crate::faults::Adversary;
 use crate::network::HostId;
 use crate::workload::Workload;
@@ -57,11 +58,7 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     let iterations = if is_in_load { 3 } else { 450 };
     let job =
         [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": iterations}))?];
-    let spec = if is_in_load {
-        Spec { vertices: Some(20_000), ..Spec::new(Model::Payments, 40_000) }
-    } else {
-        Spec::new(Model::ChungLu, 4000)
-    };
+    let spec = if is_in_load { long_load() } else { Spec::new(Model::ChungLu, 4000) };
     let mut workload =
         Workload::new(Client::new(World::new(shape, random), adversary), spec, "partial", &job)?;
     if is_in_load {
@@ -95,6 +92,28 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     }
     workload.end((node + 1) % nodes)?;
     Ok(Cost { restarts, taken })
+}
+
+/// The operator drains a node that is silent for good, while a load waits for it. Both the drain and the load must end.
+pub fn silent_node_is_drained(silence: Silence, seed: u64) -> Result<()> {
+    let mut random = SmallRng::seed_from_u64(seed);
+    let nodes = random.random_range(4..=6);
+    let node = random.random_range(0..nodes);
+    let begins_at = Rc::new(Cell::new(Some(UNSAVED)));
+    let adversary = Silencer { silence, node, begins_at, lasting: Duration::MAX, is_silent: false };
+    let client = Client::new(World::new(Shape::plain(nodes, 800), random), adversary);
+    let mut workload = Workload::new(client, long_load(), "partial", &[])?;
+    workload.client.wait(Duration::from_secs(10))?;
+    while workload.status()?.nodes.get(node).is_none_or(|it| it.state != ProcessState::Down) {
+        ensure!(!workload.is_loaded(Duration::from_secs(1))?, "the load has ended too soon");
+    }
+    workload.drain(node)?;
+    while !workload.is_loaded(Duration::from_secs(1))? {}
+    until(&mut workload, |status| status.drained == [node.to_string()])
+}
+
+fn long_load() -> Spec {
+    Spec { vertices: Some(20_000), ..Spec::new(Model::Payments, 40_000) }
 }
 
 struct Silencer {

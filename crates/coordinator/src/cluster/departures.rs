@@ -7,6 +7,7 @@ use tracing::warn;
 
 use super::Cluster;
 use crate::ids::NodeId;
+use crate::membership::Standing;
 use crate::tables::records::Departure;
 
 impl Cluster {
@@ -16,6 +17,9 @@ impl Cluster {
         match (roster.named(name), roster.departure_of(name)) {
             (Some(node), _) if roster.session_of(node).is_some() => {
                 self.check_others_can_hold(node)?;
+                if roster.standing(node) == Standing::Unheard {
+                    self.check_copies_are_rebuilt(name)?;
+                }
                 self.members.start_draining(node, &mut self.cx);
             }
             (Some(node), _) => {
@@ -104,20 +108,36 @@ impl Cluster {
 
     /// Retires each node that is to leave, and has no duty left.
     pub(super) fn retire_nodes(&mut self) {
+        if self.members.has_stand_ins() && self.has_all_copies() {
+            self.members.accept_stand_ins(&mut self.cx);
+        }
         let mut free = self.members.leaving_nodes();
         free.retain(|&node| !self.has_duty(node));
         if free.is_empty() || self.members.doubt_about_catalogue().is_some() {
             return;
         }
-        // A node that is down or cut off, or cannot read all that it has, may hold whatever lacks a copy.
-        if !self.replication.is_all_durable(&self.members) {
-            free.retain(|&node| self.members.has_listed_all(node) || self.members.is_merely_forgotten(node));
-        }
+        let is_all_durable = self.replication.is_all_durable(&self.members);
         for node in free {
-            let may_have_last_copy = self.members.withholds(node) && self.replication.is_anything_missing();
-            let departure = if may_have_last_copy { Departure::Withholding } else { Departure::Drained };
-            self.retire(node, departure);
+            if let Some(departure) = self.way_out(node, is_all_durable) {
+                self.retire(node, departure);
+            }
         }
+    }
+
+    /// How a node without a duty leaves, unless it must wait. It is drained only if all that it has ever held is elsewhere.
+    fn way_out(&self, node: NodeId, is_all_durable: bool) -> Option<Departure> {
+        let Self { members, replication, .. } = self;
+        let may_hold_unlisted_data = members.roster().has_stand_in(node) && !self.tables.lists_everything();
+        if members.has_shown_all(node)
+            || members.is_merely_forgotten(node)
+            || (is_all_durable && !may_hold_unlisted_data)
+        {
+            return Some(Departure::Drained);
+        }
+        // It may hold whatever lacks a copy. If neither it nor repair will bring that, the operator is told to keep its disk.
+        let is_beyond_repair =
+            is_all_durable || (replication.is_anything_missing() && !replication.is_rebuilding(members));
+        (members.will_show_no_more(node) && is_beyond_repair).then_some(Departure::Withholding)
     }
 
     /// Takes a node out of the cluster.
@@ -131,12 +151,13 @@ impl Cluster {
         self.review_history();
     }
 
-    /// Whether a node has a copy or a checkpoint to give, or a vote or a tail.
+    /// Whether a node has a part in an attempt, a copy or a checkpoint to give, or a vote or a tail.
     fn has_duty(&self, node: NodeId) -> bool {
         let roster = self.members.roster();
         let name = &roster.process(node).id;
         // One that is cut off cannot have the others read their copies back, and so never drops its own.
         let has_copies = roster.standing(node).cut_from().is_none() && self.replication.depends_on(node);
-        has_copies || self.history.depends_on(name) || self.may_hold_unlisted_data(name)
+        let is_at_work = self.runs.attempts().any(|attempt| attempt.nodes().contains(&node));
+        has_copies || is_at_work || self.history.depends_on(name) || self.may_hold_unlisted_data(name)
     }
 }

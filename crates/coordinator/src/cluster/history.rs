@@ -168,6 +168,7 @@ impl Cluster {
     }
 
     pub(super) fn on_witnessed(&mut self, node: NodeId, stamp: RunId) {
+        self.members.note_witnessed(node, stamp);
         if self.history.hear(&self.members.roster().process(node).id, stamp, self.cx.now()) {
             self.review_history();
         }

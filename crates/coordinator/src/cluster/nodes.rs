@@ -132,7 +132,7 @@ impl Cluster {
         }
         self.repeat_forgotten_drains(hello);
         self.admit_to_history(node, hello);
-        // Only the catalogue knows from now on that it was blank, and the keepers get no write before a stamp.
+        // Only the catalogue knows from now on that its folder was blank or old, and the keepers get no write before a stamp.
         if self.members.roster().awaits_repair(node) && self.history.is_sound() {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
@@ -153,6 +153,7 @@ impl Cluster {
         let repeats = self.runs.count_failure(node);
         let was_withholding = self.members.withholds(node);
         self.members.note_failure(node, repeats);
+        self.members.record_folder(node, &mut self.cx);
         self.members.pause(SETTLING);
         self.replication.remove_node(node, was_withholding);
         self.review_history();

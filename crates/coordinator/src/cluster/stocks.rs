@@ -47,7 +47,7 @@ impl Cluster {
         }
     }
 
-    fn has_all_copies(&self) -> bool {
+    pub(super) fn has_all_copies(&self) -> bool {
         self.members.is_assembled()
             && self.members.doubt_about_catalogue().is_none()
             && self.tables.lists_everything()

@@ -39,9 +39,20 @@ impl Membership {
         self.roster.iter().any(|(id, _)| self.expects_copies_from(id))
     }
 
-    /// Whether a node can be reached, and is not expected to have more than it has listed.
-    pub fn has_listed_all(&self, id: NodeId) -> bool {
-        self.roster.get(id).and_then(Node::address).is_some() && !self.expects_copies_from(id)
+    /// Whether a node can be reached, and its listing has all that it has held.
+    pub fn has_shown_all(&self, id: NodeId) -> bool {
+        self.is_reached(id) && !self.withholds(id) && !self.roster.has_stand_in(id)
+    }
+
+    /// Whether a node can be reached, and has had the time to mount its disk and to read it.
+    pub fn will_show_no_more(&self, id: NodeId) -> bool {
+        let session = self.roster.get(id).and_then(|node| node.session.as_ref());
+        let is_new = session.is_some_and(|session| self.now < session.began_at + READ_ERRORS_PASS_WITHIN);
+        self.is_reached(id) && !self.expects_copies_from(id) && !(is_new && self.roster.has_stand_in(id))
+    }
+
+    fn is_reached(&self, id: NodeId) -> bool {
+        self.roster.get(id).and_then(Node::address).is_some()
     }
 
     fn expects_copies_from(&self, id: NodeId) -> bool {

@@ -56,7 +56,7 @@ impl Roster {
         self.iter().any(|(_, node)| node.session.is_some() && node.record.last_stamp == Some(stamp))
     }
 
-    /// A node that may have left with a copy of an object, which it could not read then.
+    /// A node that may have left with a copy of an object, which it could not show then.
     pub(super) fn withheld_by(&self, object: Object) -> Option<&str> {
         let may_have_it = |record: &&NodeRecord| {
             matches!(record.left, Some((Departure::Withholding, _)))
@@ -70,6 +70,7 @@ impl Roster {
         if departure == Departure::Drained && !record.draining {
             return cx.write(record.delete());
         }
+        record.has_stand_in &= departure != Departure::Drained;
         record.left = Some((departure, cx.timestamp()));
         cx.write(record.put());
         self.dismissed.insert(record.key());
@@ -85,9 +86,12 @@ impl Roster {
 }
 
 impl Membership {
-    /// Whether this leader does not know what a node has. It has never heard the node, or has given it up.
+    /// Whether this leader does not know what a node has. It has never heard the node, has given it up, or has lost it while
+    /// it had a [stand-in](super::folders).
     pub fn has_unseen_disk(&self, name: &str) -> bool {
-        self.roster.named(name).and_then(|node| self.roster.get(node)).is_none_or(Node::is_unheard)
+        let is_unseen =
+            |node: &Node| node.is_unheard() || (node.session.is_none() && node.record.has_stand_in);
+        self.roster.named(name).and_then(|node| self.roster.get(node)).is_none_or(is_unseen)
     }
 
     /// Notes that a node has called with the folder that was drained.

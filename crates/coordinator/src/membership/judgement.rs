@@ -75,7 +75,9 @@ impl Membership {
     /// The standing that a node would have among any number of sound ones. The gravest reason decides.
     pub(super) fn judge_alone(&self, id: NodeId, node: &Node, cut_from: Option<NodeId>) -> Standing {
         let Some(session) = &node.session else { return Standing::Down };
-        if let Some(awaited) = self.patience.standing(id, cut_from).filter(|_| !node.has_unreliable_disk()) {
+        // Work would lose a node that is being drained even if its cut healed.
+        let awaited = self.patience.standing(id, cut_from.filter(|_| !node.record.draining));
+        if let Some(awaited) = awaited.filter(|_| !node.has_unreliable_disk()) {
             return awaited;
         }
         match cut_from {

@@ -6,8 +6,9 @@
 //!
 //! [`crashes`] finds out when it is the work that makes nodes fail, and [`absences`]
 //! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
-//! [`holders`] says whose copies count, and [`former`] remembers the nodes that have left. [`quarantine`] says when a
-//! quarantined node is used all the same, and [`bad_disks`] when several sit out together.
+//! [`holders`] says whose copies count, [`folders`] whose listings may not show all that they have held, and [`former`]
+//! remembers the nodes that have left. [`quarantine`] says when a quarantined node is used all the same, and [`bad_disks`]
+//! when several sit out together.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
@@ -18,6 +19,7 @@ mod coordinators;
 mod crashes;
 mod cuts;
 mod detector;
+mod folders;
 mod former;
 mod health;
 mod holders;

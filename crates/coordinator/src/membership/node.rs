@@ -67,11 +67,14 @@ pub(super) struct Node {
     pub is_written_off: bool,
     /// See [`NodeHello::drained_at`].
     pub drained_at: Option<RunId>,
+    /// The latest stamp that it has told this leader of.
+    pub stamp: Option<RunId>,
 }
 
 /// What is known of a node only while it is connected.
 pub(super) struct Session {
     pub id: SessionId,
+    pub began_at: Duration,
     pub address: Address,
     /// The compute threads that it can run at once, as of its last heartbeat.
     pub threads: usize,
@@ -119,6 +122,7 @@ impl Node {
             came_back_blank: false,
             is_written_off: false,
             drained_at: None,
+            stamp: None,
         }
     }
 
@@ -144,8 +148,10 @@ impl Node {
         self.disk = if hello.is_disk_hung { DiskState::Hung } else { DiskState::Answering };
         self.hung_call_at = None;
         self.is_written_off = false;
+        self.stamp = hello.stamp;
         self.session = Some(Session {
             id,
+            began_at: now,
             address: hello.address.clone(),
             threads: hello.threads,
             withholds_since: hello.stock.is_withholding.then_some(now),

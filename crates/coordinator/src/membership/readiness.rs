@@ -24,7 +24,7 @@ impl Membership {
     }
 
     /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something. One that has joined
-    /// blank also waits for the holders of what `is_missing`, since repair must go on when they return.
+    /// with a blank or old folder also waits for the holders of what `is_missing`, since repair must go on when they return.
     pub fn announce_readiness(
         &mut self,
         is_rebuilding: impl FnOnce(&Self) -> bool,
@@ -41,7 +41,7 @@ impl Membership {
             // A node that has its data must not hold up the start of those that the cluster waits for.
             let is_ready = match node.record.awaits_repair {
                 true => is_whole && !awaits_holders,
-                false => is_whole || node.is_spot() || lacks_machines,
+                false => is_whole || node.is_spot() || (self.is_assembled && lacks_machines),
             };
             if let Some(session) = node.session.as_mut().filter(|session| is_ready && !session.is_ready) {
                 session.is_ready = true;

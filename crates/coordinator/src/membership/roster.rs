@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_api::{NodeStatus, Process};
-use phantom_protocol::{NodeHello, Order};
+use phantom_protocol::{NodeHello, Order, RunId};
 use phantom_transport::Address;
 
 use super::former::is_of_same_folder;
@@ -29,6 +29,10 @@ pub const BETWEEN_HOSTS: Link = Link { bytes_a_second: 250e6, round_trip_seconds
 pub struct Roster {
     nodes: BTreeMap<NodeId, Node>,
     sessions: BTreeMap<SessionId, NodeId>,
+    /// No id is used twice, since loads and the inventory may remember a node that has left.
+    next_id: usize,
+    /// The latest run whose results earlier leaders have committed.
+    pub(super) inherited_work: Option<RunId>,
     /// The records of the nodes that [have left](super::former), by name.
     pub(super) former: BTreeMap<String, NodeRecord>,
     /// Those of them that this leader has told to go.
@@ -209,10 +213,13 @@ impl Roster {
         let (former, present): (Vec<_>, Vec<_>) = records.into_iter().partition(|it| it.left.is_some());
         let machines = BTreeSet::from_iter(present.iter().map(|record| record.process.machine.clone()));
         let former = former.into_iter().map(|record| (record.key(), record)).collect();
+        let next_id = present.len();
         let nodes = (0..).map(NodeId).zip(present.into_iter().map(Node::new)).collect();
         let mut roster = Self {
             nodes,
             sessions: BTreeMap::new(),
+            next_id,
+            inherited_work: None,
             former,
             dismissed: BTreeSet::new(),
             link_speed: None,
@@ -267,7 +274,10 @@ impl Roster {
         cx: &mut Context,
     ) -> NodeId {
         let known = self.named(&hello.process.id);
-        let id = known.unwrap_or_else(|| NodeId(self.nodes.last_key_value().map_or(0, |(id, _)| id.0 + 1)));
+        let id = known.unwrap_or(NodeId(self.next_id));
+        self.next_id += usize::from(known.is_none());
+        let brings_stand_in = self.brings_stand_in(hello);
+        let had_stand_in = self.record_of(&hello.process.id).is_some_and(|record| record.has_stand_in);
         // Only a new folder can have joined under the name of one that was drained, which must still be recognised.
         let is_given_up = |record: &NodeRecord| record.left.is_some_and(|(way, _)| way != Departure::Drained);
         let last_stamp =
@@ -280,7 +290,7 @@ impl Roster {
         let is_blank = hello.cluster.is_none() && !hello.process.spot;
         let came_back_blank = is_blank && known.is_some();
         // Under any name it may take the place of a node that had data.
-        let may_lack_data = came_back_blank || (is_blank && is_cluster_used);
+        let may_lack_data = (brings_stand_in && !hello.process.spot) || (is_blank && is_cluster_used);
         let record = NodeRecord {
             process: hello.process.clone(),
             spare_name: hello.spare_name.clone(),
@@ -288,6 +298,8 @@ impl Roster {
             room: known.and_then(|id| self.nodes[&id].record.room.clone()),
             draining,
             awaits_repair: may_lack_data || known.is_some_and(|id| self.nodes[&id].record.awaits_repair),
+            has_stand_in: brings_stand_in || had_stand_in,
+            stamp_when_lost: None,
             left: None,
             last_stamp,
         };

@@ -82,6 +82,10 @@ impl Inventory {
         self.entries.get(&object)
     }
 
+    pub fn objects(&self) -> impl Iterator<Item = Object> {
+        self.entries.keys().copied()
+    }
+
     pub fn count(&self) -> usize {
         self.entries.len()
     }
@@ -102,8 +106,7 @@ impl Inventory {
 
     /// Takes a node's word for what it has of the objects committed by `asked`. Says whether that was news.
     pub fn update(&mut self, node: NodeId, stock: &Stock, asked: CommitCount) -> bool {
-        self.departed.remove(&node);
-        self.departures.remove(&node);
+        self.forget_departure_of(node);
         let mut listing = stock.objects().peekable();
         // A stock has each of its lists of shards in one place, so two addresses are enough to find the outcome again.
         // No arrangement is dropped meanwhile.
@@ -161,6 +164,11 @@ impl Inventory {
             .iter()
             .filter(move |(_, held)| held.binary_search(&object).is_ok())
             .map(|(&node, _)| node)
+    }
+
+    pub fn forget_departure_of(&mut self, node: NodeId) {
+        self.departed.remove(&node);
+        self.departures.remove(&node);
     }
 
     pub fn forget_departures(&mut self) {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use phantom_simulation::Silence::{self, CutFromAll, CutFromOne, CutFromPeers, Paused};
-use phantom_simulation::{Cost, UNSAVED, cost_of_silence};
+use phantom_simulation::{Cost, UNSAVED, cost_of_silence, silent_node_is_drained};
 use rayon::prelude::*;
 
 /// Checks the cost of a silence in a load and in a pass, which it also gives without one.
@@ -44,5 +44,12 @@ fn work_ends_without_a_node_that_stays_silent_having_waited_no_longer_than_it_ha
     // With one node fewer the work may take half as long again.
     check(&[Paused, CutFromPeers, CutFromOne, CutFromAll], Duration::MAX, |cost, usual| {
         cost.restarts > 0 && cost.taken < 2 * UNSAVED + usual.taken * 3 / 2 + SLACK
+    });
+}
+
+#[test]
+fn a_silent_node_can_be_drained_while_a_load_waits_for_it() {
+    [Paused, CutFromPeers].into_par_iter().for_each(|silence| {
+        silent_node_is_drained(silence, 0).unwrap_or_else(|error| panic!("{silence:?}: {error:#}"));
     });
 }

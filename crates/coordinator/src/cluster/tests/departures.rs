@@ -121,3 +121,55 @@ fn a_drained_host_does_not_come_back_under_the_name_of_one_that_shares_its_machi
     rig.greet(3, NodeHello { process: rig.hello(2).process, spare_name: Some("n3".into()), ..rig.hello(3) });
     assert_eq!(rig.hush(0..0, 1), 2);
 }
+
+/// Four nodes that store nothing yet, with a load that has run for two minutes.
+fn in_long_load() -> Rig {
+    let mut rig = Rig::new(4, None);
+    rig.act(|cluster| cluster.remove_graph("g", None)).unwrap();
+    rig.loads_hang = true;
+    rig.load("long");
+    rig.wait(120);
+    rig
+}
+
+#[test]
+fn a_load_goes_on_at_once_without_a_node_that_is_cut_off_and_drained() {
+    let mut rig = in_long_load();
+    rig.tell(0, Report::Probed(address(3), false));
+    assert_eq!(rig.left_out(), ["n3"]);
+    rig.drain(3).unwrap();
+    rig.wait(5);
+    assert_eq!(rig.cluster.status().drained, ["n3"]);
+    assert_eq!(Vec::from_iter(rig.loads.pop_last().unwrap().1.into_keys()), [0, 1, 2]);
+}
+
+#[test]
+fn a_silent_node_stays_for_as_long_as_a_load_waits_for_it() {
+    let mut rig = in_long_load();
+    rig.hush(3..4, 9);
+    rig.drain(3).unwrap();
+    rig.wait(15);
+    assert_eq!((rig.cluster.status().nodes.len(), rig.loads.len()), (4, 1));
+    rig.wait(100);
+    assert_eq!((rig.cluster.status().drained, rig.loads.len()), (vec!["n3".into()], 2));
+}
+
+#[test]
+fn a_silent_node_is_refused_a_drain_like_any_that_is_down() {
+    let mut rig = Rig::new(4, None);
+    rig.submit(vec![lone(0, "a")]);
+    rig.wait(120);
+    rig.held_repairs = Some(Vec::new());
+    rig.hush(3..4, 9);
+    assert!(rig.drain(3).unwrap_err().message.contains("n3 is down"));
+}
+
+#[test]
+fn a_new_node_does_not_get_the_id_of_one_that_has_left() {
+    let mut rig = Rig::new(4, None);
+    let id = rig.cluster.members.roster().named("n3").unwrap();
+    rig.drain(3).unwrap();
+    rig.wait(5);
+    rig.start_with_empty_disk(3);
+    assert_ne!(rig.cluster.members.roster().named("n3").unwrap(), id);
+}

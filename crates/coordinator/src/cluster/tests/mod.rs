@@ -31,6 +31,7 @@ mod errands;
 mod estimates;
 mod exports;
 mod finishes;
+mod folders;
 mod grants;
 mod groups;
 mod helping;

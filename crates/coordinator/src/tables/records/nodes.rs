@@ -16,9 +16,15 @@ pub struct NodeRecord {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub room: Option<(String, FreeSpace)>,
     pub draining: bool,
-    /// Whether it has joined blank, perhaps in the place of a node that had data, and has not been called ready since.
+    /// Whether it has joined with a blank or old folder, perhaps in the place of one that had data, and has not been called ready since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_repair: bool,
+    /// Whether it has joined with an older folder than it had, and something has lacked a copy ever since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_stand_in: bool,
+    /// The latest stamp in its folder when a leader saw it go down, unless it has joined since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stamp_when_lost: Option<RunId>,
     /// How it has left the cluster, if it has, and when, in milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left: Option<(Departure, u64)>,
@@ -36,6 +42,6 @@ pub enum Departure {
     Drained,
     /// The operator stopped waiting for it, whatever it held.
     GivenUp,
-    /// Its drain ended while its disk failed to read something that may be needed. It is listed as given up.
+    /// Its drain ended while it could not show all that it had held, some of which may be needed. It is listed as given up.
     Withholding,
 }
