@@ -124,3 +124,35 @@ def test_a_job_cannot_name_an_id_that_may_be_either_of_two_columns(
         ids(graph.cc(where="id = 1"))
     with pytest.raises(phantom.PhantomError, match="`id` may mean"):
         ids(graph.aggregate(values={"highest": "max(other.id)"}, direction="out"))
+
+
+@pytest.mark.parametrize(
+    ("name", "payers", "clue"),
+    [
+        ("part.2.parquet", [7], "does not list .*part.2.parquet"),
+        ("day=1/part.1.parquet", [7, 8], "lists 1 rows of .*part.1.parquet, which has 2"),
+        ("day=1/part.1.parquet", None, "part.1.parquet that it lists is not here"),
+    ],
+)
+def test_a_folder_that_differs_from_its_summary_is_refused(
+    cluster: phantom.Cluster, tmp_path: Path, name: str, payers: list[int] | None, clue: str
+) -> None:
+    def payments(payers: list[int]) -> pa.Table:
+        return pa.table(
+            {"src": payers, "dst": [0] * len(payers)}, pa.schema({"src": pa.int64(), "dst": pa.int64()})
+        )
+
+    parts = {"part.0.parquet": payments([1, 2]), "day=1/part.1.parquet": payments([3])}
+    write(tmp_path, {**parts, "unlisted.parquet": payments([])})
+    footers = {part: pq.read_metadata(tmp_path / part) for part in parts}
+    for part, footer in footers.items():
+        footer.set_file_path(part)
+    pq.write_metadata(payments([]).schema, tmp_path / "_metadata", list(footers.values()))
+    assert load(cluster, tmp_path).edges == 3
+
+    if payers:
+        write(tmp_path, {name: payments(payers)})
+    else:
+        (tmp_path / name).unlink()
+    with pytest.raises(phantom.InvalidInput, match=clue):
+        load(cluster, tmp_path)

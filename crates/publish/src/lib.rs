@@ -27,6 +27,7 @@ use std::io;
 
 use phantom_store::{Cause, Error};
 pub use phantom_tables::LABEL_KEY;
+use phantom_tables::STAGED_PREFIX;
 
 use crate::contents::{Contents, OwnFile};
 use crate::logs::refuse_logged_table;
@@ -45,8 +46,6 @@ pub const RESULT_FILE: &str = "result.parquet";
 pub const DRAFT_PREFIX: &str = ".phantom-draft-";
 /// How many random characters follow [`DRAFT_PREFIX`].
 pub const DRAFT_SUFFIX_LENGTH: usize = 16;
-/// How the name of an export's file begins until it is published.
-const STAGED_PREFIX: &str = ".staged-";
 
 fn cannot_write(path: &str, error: io::Error) -> Error {
     Error::at(path, Cause::from(error).after("cannot write there"))

@@ -1,13 +1,12 @@
 //! The names that Phantom gives to what it puts in a user's folder.
 
+pub use phantom_tables::{NAMING_PREFIX, TURN_PREFIX};
+
 use crate::{DRAFT_PREFIX, DRAFT_SUFFIX_LENGTH, RESULT_FILE, STAGED_PREFIX};
 
 /// What follows the name of a file that is set aside. DuckDB looks into hidden folders, and would read `*.parquet` there.
 pub const ASIDE_SUFFIX: &str = ".phantom-aside";
-pub const TURN_PREFIX: &str = ".publishing-";
 pub const ID_DIGITS: usize = 16;
-/// A naming is called `.naming-VERSION-TURN`.
-pub const NAMING_PREFIX: &str = ".naming-";
 pub(super) const MARK_PREFIX: &str = ".owner-";
 
 /// Whether Phantom gives this name to a file of a table.
@@ -56,7 +55,7 @@ pub(super) fn is_turn(name: &str) -> bool {
     name.strip_prefix(TURN_PREFIX).is_some_and(is_hash)
 }
 
-/// Whether a file of this `name` is a naming.
+/// Whether a file of this `name` is a naming, which is called `.naming-VERSION-TURN`.
 pub fn is_naming(name: &str) -> bool {
     version_and_turn(name).is_some()
 }

@@ -2,14 +2,12 @@
 
 use std::path::{Path, PathBuf};
 
-use phantom_store::file::{File, is_hidden};
+use phantom_store::file::File;
 
 const WILDCARDS: [char; 4] = ['*', '?', '[', '{'];
 pub const ANY_FOLDERS: &str = "**";
 /// How the name of a file that Spark writes begins.
 pub const PART: &str = "part-";
-/// How the names begin of the folders in which writers keep their drafts and their logs.
-const BOOKKEEPING: &str = "_temporary _tmp _task_tmp _SCRATCH _impala_insert_staging _delta_ _change_data _spark_metadata _symlink_format_manifest _checkpoint _committed _started";
 
 /// Something that is equal for all spellings of one path.
 pub fn identity(path: &str) -> PathBuf {
@@ -34,17 +32,4 @@ pub fn job_of(file: &File) -> Option<&str> {
 
 pub fn extension(file: &File) -> Option<String> {
     Path::new(&file.path).extension().map(|extension| extension.to_string_lossy().to_ascii_lowercase())
-}
-
-/// Whether a file at this path below its table's folder has a name such as `b.csv`, and is hidden only by a `_` before that or
-/// before a folder's.
-pub fn is_hidden_data(path: &str) -> bool {
-    let mut hidden = path.split('/').filter(|name| is_hidden(name)).peekable();
-    let is_data =
-        |name: &str| name.split('.').skip(1).any(|part| ["csv", "tsv", "txt", "parquet"].contains(&part));
-    hidden.peek().is_some() && hidden.all(may_hide_data) && path.rsplit('/').next().is_some_and(is_data)
-}
-
-pub fn may_hide_data(name: &str) -> bool {
-    name.starts_with('_') && is_hidden(name) && !BOOKKEEPING.split(' ').any(|start| name.starts_with(start))
 }

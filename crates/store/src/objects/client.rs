@@ -79,7 +79,8 @@ pub async fn first_paths(
     loop {
         let options = PaginatedListOptions {
             delimiter: Some("/".into()),
-            max_keys: Some(super::PAGE.min(count - paths.len())),
+            // A page that has as many as it is asked for need not say how to go on.
+            max_keys: Some(count - paths.len()).filter(|&wanted| wanted <= super::PAGE),
             page_token,
             ..PaginatedListOptions::default()
         };

@@ -14,6 +14,7 @@ mod google;
 #[cfg(any(test, feature = "testing"))]
 mod memory;
 mod object;
+mod pages;
 mod request;
 mod runtime;
 mod s3;

@@ -21,6 +21,7 @@ use tokio::sync::OnceCell;
 use tokio::time::{Instant, timeout};
 
 use super::client::{CONNECT_TIMEOUT, is_yes};
+use super::pages;
 use super::runtime::Progress;
 
 /// The end of an upload may wait in buffers on the way, where it cannot be seen to move. So each upload that is given up
@@ -31,6 +32,7 @@ const MOST_STRETCH: u32 = 4;
 const PIECE_BYTES: usize = 64 << 10;
 
 /// Connects as the library does, but its timeout, which is 30 s unless a variable such as `AWS_TIMEOUT` sets it, limits only silence.
+/// The [`pages`] of listings are checked on their way.
 #[derive(Debug)]
 pub struct Connector;
 
@@ -65,13 +67,18 @@ struct Watched {
 #[async_trait]
 impl HttpService for Watched {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+        let listing = pages::Request::of(request.uri());
         let response = match request.body().content_length() > PIECE_BYTES {
             true => self.upload(request).await?,
             false => unless_silent(self.patience, self.client.execute(request)).await??,
         };
         let progress =
             if response.status().is_success() { Progress::of_this_request() } else { Progress::default() };
-        Ok(response.map(|body| watched(body, progress, self.patience)))
+        let response = response.map(|body| watched(body, progress, self.patience));
+        match listing {
+            Some(listing) => listing.check(response).await,
+            None => Ok(response),
+        }
     }
 }
 

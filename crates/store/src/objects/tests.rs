@@ -138,3 +138,35 @@ fn no_error_shows_the_password_of_the_endpoint() {
     let shown = explain(Cloud::S3)(object_store::Error::Generic { store: "S3", source }).to_string();
     assert!(shown.contains("GET http://127.0.0.1:1/bucket/t@3 in"), "{shown}");
 }
+
+/// The first `count` names of a listing that is answered with this `body`.
+fn names_in(body: &str, count: usize) -> io::Result<usize> {
+    let store = answered_with(format!("HTTP/1.1 200 X\r\nContent-Length: {}\r\n\r\n{body}", body.len()));
+    let paths = wait(async move { client::first_paths(&store, "", count).await });
+    paths.map(|paths| paths.len()).map_err(explain(Cloud::S3))
+}
+
+#[test]
+fn a_listing_that_says_that_it_is_cut_is_not_taken_for_whole() {
+    let page = |more: &str| {
+        let name = "<CommonPrefixes><Prefix>a/</Prefix></CommonPrefixes>";
+        format!("<?xml version=\"1.0\"?>\n<ListBucketResult xmlns=\"s3\">{more}{name}</ListBucketResult>")
+    };
+    assert_eq!(names_in(&page("<IsTruncated>false</IsTruncated>"), usize::MAX).unwrap(), 1);
+    for rest in ["<NextMarker>a/</NextMarker>", "<NextContinuationToken></NextContinuationToken>"] {
+        let cut = page(&format!("<IsTruncated>true</IsTruncated>{rest}"));
+        for count in [2, usize::MAX] {
+            let error = names_in(&cut, count).unwrap_err();
+            assert!(error.to_string().contains("cut its listing short"), "{error}");
+            assert_eq!(Outage::behind(&error), None);
+        }
+        assert_eq!(names_in(&cut, 1).unwrap(), 1);
+    }
+}
+
+#[test]
+fn an_answer_that_is_no_listing_is_an_outage() {
+    for body in ["<html><body>Back soon</body></html>", "<Error><Message>No.</Message></Error>", ""] {
+        assert!(outage_after(false, 200, body, 0).is_some(), "{body}");
+    }
+}

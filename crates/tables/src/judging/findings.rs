@@ -204,8 +204,6 @@ impl<'a> Findings<'a> {
             folders: &self.partitions.folders,
             in_logs: self.logs.iter().flat_map(LoggedTable::names).map(String::as_str).collect(),
         };
-        let hidden = self.partitions.not_ruled_out(&listed.passed_over, self.filter.as_ref());
-        hidden::refuse_rows(&hidden, &listed.files, &reading, &self.partitions.folders)?;
         let before = *room;
         (self.surveys, self.pruning) =
             self.partitions.survey(listed, self.filter.as_ref(), &is_read, |kept| {
@@ -214,7 +212,9 @@ impl<'a> Findings<'a> {
                 self.remarks = remarks;
                 Ok(surveys)
             })?;
-        Ok(())
+        listed.recorded.check(&self.surveys)?;
+        let hidden = self.partitions.not_ruled_out(&listed.passed_over, self.filter.as_ref());
+        hidden::refuse_rows(&hidden, &self.surveys, &reading, &self.partitions.folders)
     }
 
     fn survey_logs(&mut self, input: &Input) -> Result<(), Error> {

@@ -19,9 +19,20 @@ pub struct Find {
     /// They are all at or below this.
     pub folder: String,
     pub files: Vec<File>,
-    /// If not, a glob has picked the first of them. The hidden names beside those follow, and may show that others are still
-    /// being written.
-    pub is_whole: bool,
+    pub extent: Extent,
+}
+
+/// Which of a folder's files a [`Find`] has.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Extent {
+    Whole,
+    /// A glob has picked the first of them, which may be all that the folder has. The hidden names beside those follow, and may
+    /// show that others are still being written.
+    Picked {
+        has_all: bool,
+    },
+    /// A glob would have matched them, if a name on their way had not been hidden. They may be folders.
+    Hidden,
 }
 
 /// The paths that more than one table names.
@@ -61,7 +72,7 @@ impl Shared {
                 Ok(vec![Find {
                     folder: path.to_owned(),
                     files: files.iter().map(respelled).collect(),
-                    is_whole: true,
+                    extent: Extent::Whole,
                 }])
             }
             _ => {
@@ -77,22 +88,26 @@ impl Shared {
 fn find(path: &str, walk: &mut Walk) -> Result<Vec<Find>, Error> {
     let Some(matches) = globs::expand(path, walk)? else {
         let files = phantom_store::of(path).files_below(path, walk)?;
-        return Ok(vec![Find { folder: path.to_owned(), files, is_whole: true }]);
+        return Ok(vec![Find { folder: path.to_owned(), files, extent: Extent::Whole }]);
     };
     let mut finds = Vec::new();
-    for Match { folder, children, hidden } in matches {
+    for Match { folder, children, hidden, passed_over, visible } in matches {
         let mut picked = Vec::new();
+        if !passed_over.is_empty() {
+            finds.push(Find { folder: folder.clone(), files: passed_over, extent: Extent::Hidden });
+        }
         for (path, known) in children {
             let list = || phantom_store::of(&path).files_below(&path, walk);
             let mut files = known.map_or_else(list, |file| Ok(vec![file]))?;
             match &files[..] {
                 [file] if file.path == path => picked.append(&mut files),
-                _ => finds.push(Find { folder: path, files, is_whole: true }),
+                _ => finds.push(Find { folder: path, files, extent: Extent::Whole }),
             }
         }
         if !picked.is_empty() {
+            let extent = Extent::Picked { has_all: picked.len() == visible };
             picked.extend(hidden);
-            finds.push(Find { folder, files: picked, is_whole: false });
+            finds.push(Find { folder, files: picked, extent });
         }
     }
     Ok(finds)

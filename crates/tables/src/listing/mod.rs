@@ -5,10 +5,11 @@
 
 pub mod finds;
 mod globs;
+mod hidden;
 pub mod lake;
 mod late_jobs;
 pub mod logged;
-mod side_files;
+mod records;
 mod unfinished;
 
 use std::collections::btree_map::Entry;
@@ -20,12 +21,15 @@ use phantom_store::file::{CHANGED, File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Walk};
 use rustix::io::Errno;
 
-use self::finds::{Find, Shared};
+use self::finds::{Extent, Find, Shared};
+use self::hidden::PassedOver;
 use self::lake::Logs;
 use self::logged::{LoggedTable, Mention};
+use self::records::{Folder, RecordedRows};
 use self::unfinished::Drafts;
+pub use self::unfinished::{NAMING_PREFIX, STAGED_PREFIX, TURN_PREFIX};
 use crate::Input;
-use crate::paths::{extension, identity, is_hidden_data, may_hide_data};
+use crate::paths::{extension, identity};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
 const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
@@ -36,8 +40,8 @@ const FOLDER_MARKER: &str = "_$folder$";
 /// The data files of each of an input's `tables`, which are at or below its paths. Those may be globs. All tables see one
 /// version of whatever several of them name.
 ///
-/// If it has roots, each file on a disk is bound to the one that holds it. Hidden files that are named like
-/// data get a line in `warnings`.
+/// If it has roots, each file on a disk is bound to the one that holds it. Hidden files that may hold
+/// rows get a line in `warnings`.
 pub fn list(tables: &[&[String]], input: &Input, warnings: &mut Vec<String>) -> Result<Vec<Listed>, Error> {
     let roots = input.roots.as_deref();
     let mut shared = Shared::among(tables);
@@ -71,8 +75,9 @@ pub struct Listed {
     pub files: Vec<File>,
     /// Those that have no bytes though their format needs some. Each must be [refused](refuse_emptied) unless it is ruled out.
     pub emptied: Vec<File>,
-    /// The hidden files that are named like data, and that no glob has left out.
+    /// The files that only a `_` before a name has kept out, and that may hold rows.
     pub passed_over: Vec<File>,
+    pub recorded: RecordedRows,
     /// For each file that links put in several partitions, its path in each. Any other is listed once, however many lead to it.
     pub spellings: Vec<Vec<String>>,
     /// The tables with logs that are part of it. Their files are not among the others.
@@ -100,8 +105,8 @@ struct Listing<'a> {
     /// The data files that have no bytes.
     empty: Vec<File>,
     emptied: Vec<File>,
-    /// The hidden files that are named like data.
-    passed_over: Vec<File>,
+    passed_over: PassedOver,
+    recorded: RecordedRows,
 }
 
 impl Listing<'_> {
@@ -117,11 +122,16 @@ impl Listing<'_> {
             return self.add_table(log, table, Some(version), files);
         }
         let mut found = 0;
-        for Find { folder, files, is_whole } in self.shared.find(path, &mut self.walk)? {
-            if !is_whole {
-                self.logs.refuse_enclosed(&files[0].path)?;
+        for Find { folder, files, extent } in self.shared.find(path, &mut self.walk)? {
+            match extent {
+                Extent::Hidden => {
+                    files.iter().try_for_each(|file| self.passed_over.add(&folder, file, self.roots))?;
+                    continue;
+                }
+                Extent::Picked { .. } => self.logs.refuse_enclosed(&files[0].path)?,
+                Extent::Whole => {}
             }
-            found += self.add(&folder, files, is_whole)?;
+            found += self.add(&folder, files, extent)?;
         }
         if found == 0 {
             self.emptied.iter().try_for_each(refuse_emptied)?;
@@ -133,25 +143,13 @@ impl Listing<'_> {
 
     fn finish(mut self, warnings: &mut Vec<String>) -> Result<Listed, Error> {
         self.emptied.extend(emptied_beside(&self.empty, &self.files)?);
-        self.passed_over.retain(|file| !self.numbers.contains_key(&identity(&file.path)));
-        warnings.extend(self.passed_over.first().map(|first| {
-            let count = self.passed_over.len();
-            format!("{first} was passed over, since its name or its folder's starts with `_` ({count} such in all); rename it, or give its path too")
-        }));
+        let is_listed = |place: &Path| self.numbers.contains_key(place);
+        let passed_over = self.passed_over.finish(&self.files, is_listed, &self.walk, warnings)?;
         let spellings = self.spellings.into_values().filter(|paths| paths.len() > 1);
         let spellings = spellings.map(|paths| paths.into_values().collect()).collect();
-        // A walk only names hidden files.
-        let mut passed_over = Vec::new();
-        for mut file in self.passed_over {
-            if let Ok(metadata) = std::fs::metadata(&file.path) {
-                file = File::on_disk(&file.path, &metadata);
-            }
-            if file.len > 0 && self.walk.confine(&mut file).is_ok() {
-                passed_over.push(file);
-            }
-        }
         Ok(Listed {
             passed_over,
+            recorded: self.recorded,
             files: self.files,
             emptied: self.emptied,
             spellings,
@@ -183,9 +181,9 @@ impl Listing<'_> {
         Ok(())
     }
 
-    /// Adds the data among `files`, which were found at or below `path`, and returns how many those are. Unless the folder
-    /// `is_whole`, a glob has picked them.
-    fn add(&mut self, path: &str, mut files: Vec<File>, is_whole: bool) -> Result<usize, Error> {
+    /// Adds the data among `files`, which were found at or below `path`, and returns how many those are.
+    fn add(&mut self, path: &str, mut files: Vec<File>, extent: Extent) -> Result<usize, Error> {
+        let is_whole = extent == Extent::Whole;
         if let Some(log) = Log::at(path, &files).filter(|_| is_whole) {
             return self.add_table(log, path, None, files).map(|()| 1);
         }
@@ -193,7 +191,9 @@ impl Listing<'_> {
         refuse_removed(path, &files)?;
         lake::refuse_tables(path, &files, &mut self.logs)?;
         unfinished::refuse(path, &files, &mut self.drafts)?;
-        unfinished::refuse_replaced(&files, &self.walk)?;
+        let has_all = extent != Extent::Picked { has_all: false };
+        let side_files =
+            Folder { path, files: &files, has_all, walk: &self.walk }.check(&mut self.recorded)?;
         for file in without_bytes(path, &files) {
             if extension(file).is_some_and(|extension| NEVER_EMPTY.split(' ').any(|known| known == extension))
                 || unfinished::has_checksums(file, &files)
@@ -204,21 +204,15 @@ impl Listing<'_> {
             }
         }
 
-        for file in &files {
-            // A walk on a disk only names a hidden folder. One that cannot be listed is passed over.
-            let is_folder = file.below(path).rsplit('/').next().is_some_and(may_hide_data)
-                && Path::new(&file.path).is_dir();
-            let inner = is_folder.then(|| {
-                phantom_store::of(&file.path).files_below(&file.path, &mut Walk::within(self.roots))
-            });
-            let inner = inner.and_then(Result::ok).unwrap_or_default();
-            self.passed_over
-                .extend(inner.iter().chain([file]).filter(|it| is_hidden_data(it.below(path))).cloned());
+        for file in files.extract_if(.., |file| file.below(path).split('/').any(is_hidden)) {
+            // A glob says itself which hidden names it would have matched.
+            if is_whole {
+                self.passed_over.add(path, &file, self.roots)?;
+            }
         }
-        files.retain(|file| !file.below(path).split('/').any(is_hidden));
         // Consoles stand in for folders with empty objects. Only a file on a disk has a stamp.
         files.retain(|file| file.len > 0 || file.stamp.is_some() || file.below(path).is_empty());
-        side_files::remove(path, &mut files, is_whole, &self.walk)?;
+        files.retain(|file| !side_files.contains(&file.path));
         let found = files.len();
         let before = self.files.len();
         files.into_iter().try_for_each(|file| self.add_file(file))?;
@@ -335,8 +329,9 @@ mod tests {
     fn a_file_that_goes_while_a_folder_without_a_log_is_listed_fails_the_load() {
         let folder = tempfile::tempdir().unwrap();
         let path = folder.path().to_str().unwrap();
-        let add =
-            |name| Listing::default().add(path, vec![File::unpinned(format!("{path}/{name}"), 0)], true);
+        let add = |name| {
+            Listing::default().add(path, vec![File::unpinned(format!("{path}/{name}"), 0)], Extent::Whole)
+        };
         assert!(add("a.csv").unwrap_err().to_string().contains("a.csv: No such file"));
         assert_eq!(add(".a.csv.crc"), Ok(0));
     }

@@ -1,7 +1,8 @@
-//! Recognises a folder that Spark or Hadoop began to write and has not finished, so that only some files are there.
+//! Recognises a folder that Spark, Hadoop or Phantom began to write and has not finished, so that only some files are there.
 //!
 //! A job keeps its drafts in a hidden folder beside the data, and removes that folder before it writes `_SUCCESS`. An
-//! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing.
+//! append leaves the `_SUCCESS` of the write before it in place, so that file alone proves nothing. Phantom removes it before it changes
+//! a part, so its own drafts matter only where that file is missing.
 
 use std::collections::hash_map::{Entry, HashMap};
 use std::path::Path;
@@ -9,8 +10,7 @@ use std::time::SystemTime;
 use std::{fs, io};
 
 use phantom_store::file::{File, is_hidden};
-use phantom_store::{Error, Outage, Walk};
-use serde::Deserialize;
+use phantom_store::{Error, Outage};
 
 use super::lake;
 
@@ -18,6 +18,12 @@ pub const SUCCESS: &str = "_SUCCESS";
 const DRAFTS: &str = "_temporary";
 /// How the folders of other committers' drafts begin.
 const STAGED_DRAFTS: [&str; 3] = [".spark-staging-", ".hive-staging", "__magic"];
+/// How the name of an export's file begins until it is published.
+pub const STAGED_PREFIX: &str = ".staged-";
+/// How the name of the folder begins out of which an export or a download moves its files.
+pub const TURN_PREFIX: &str = ".publishing-";
+/// How the name of the file begins that says what an export's parts are to be called.
+pub const NAMING_PREFIX: &str = ".naming-";
 /// How a name ends while `hdfs dfs -put` is writing it.
 const HDFS_COPY: &str = "._COPYING_";
 /// How the name of a file ends while rclone, WinSCP, a browser or Flume is writing it.
@@ -25,10 +31,6 @@ const PARTIAL: [&str; 4] = [".partial", ".filepart", ".crdownload", ".tmp"];
 /// So does it if this follows the extension of its format. By itself it may well name a finished piece.
 const PART: &str = ".part";
 const FORMATS: [&str; 5] = [".csv", ".tsv", ".txt", ".gz", ".parquet"];
-/// The most that is read of a record of a commit.
-const LARGEST_COMMIT: u64 = 16 << 20;
-/// The most names that it may list. Each takes more memory than its letters do.
-const MOST_COMMITTED: usize = 1 << 18;
 /// A job's drafts are this deep at most, unless the table has very many levels of partitions.
 const DEEPEST_DRAFT: usize = 16;
 
@@ -44,6 +46,11 @@ pub fn refuse(path: &str, files: &[File], drafts: &mut Drafts) -> Result<(), Err
                 Some(write) => !exists(format!("{folder}_committed_{write}")),
                 None if name == DRAFTS => {
                     !is_left_over(Path::new(folder), files).map_err(|error| Error::at(folder, error))?
+                }
+                None if [STAGED_PREFIX, TURN_PREFIX, NAMING_PREFIX].iter().any(|it| name.starts_with(it)) => {
+                    let is_aside =
+                        below[..offset - (file.path.len() - below.len())].split('/').any(is_hidden);
+                    !is_aside && !exists(format!("{folder}{SUCCESS}"))
                 }
                 None => {
                     let is_file = offset + name.len() == file.path.len();
@@ -79,53 +86,6 @@ pub fn is_partition(folder: &Path) -> bool {
 fn is_partial(name: &str) -> bool {
     PARTIAL.iter().any(|end| name.ends_with(end))
         || name.strip_suffix(PART).is_some_and(|stem| FORMATS.iter().any(|format| stem.ends_with(format)))
-}
-
-/// Fails if one of the sorted `files` has been replaced by a later write. Databricks keeps such a file until it vacuums the
-/// folder, and only lists it in that write's `_committed_…`.
-pub fn refuse_replaced(files: &[File], walk: &Walk) -> Result<(), Error> {
-    #[derive(Deserialize)]
-    struct Commit {
-        removed: Vec<String>,
-    }
-
-    for file in files {
-        let Some((folder, _)) =
-            file.path.rsplit_once('/').filter(|(_, name)| name.starts_with("_committed_"))
-        else {
-            continue;
-        };
-        // A walk does not look at hidden files.
-        let record = match fs::symlink_metadata(&file.path) {
-            Ok(metadata) if metadata.is_file() => {
-                let mut record = File::on_disk(&file.path, &metadata);
-                walk.confine(&mut record).map_err(|error| Error::at(file, error))?;
-                record
-            }
-            Ok(_) => continue,
-            Err(_) => file.clone(),
-        };
-        let record = record.head(LARGEST_COMMIT)?;
-        let is_bounded = memchr::memchr_iter(b',', &record).count() < MOST_COMMITTED;
-        let removed = match is_bounded.then(|| serde_json::from_slice(&record)) {
-            Some(Ok(Commit { removed })) => removed,
-            _ if record.is_empty() => continue,
-            _ => {
-                return Err(Error::at(
-                    file,
-                    "it should say which files here count, and cannot be understood",
-                ));
-            }
-        };
-        for path in removed.iter().map(|name| format!("{folder}/{name}")) {
-            if files.binary_search_by(|file| file.path.cmp(&path)).is_ok() {
-                let reason =
-                    format!("{file} says that it has been replaced; vacuum the folder, or remove it");
-                return Err(Error::at(path, reason));
-            }
-        }
-    }
-    Ok(())
 }
 
 /// The drafts of a partition such as `table/day=1` are at the root of its table.

@@ -223,7 +223,7 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
     let mut bytes = 0u64;
     let mut full_at = 0;
     let fewest_groups = (outline.groups as u64).div_ceil(MOST_SPLITS);
-    let add_group = |group_rows, group_bytes| {
+    let add_group = |group_rows, group_bytes, _| {
         match ranges.last_mut() {
             Some(last) if bytes < full_at || last.end - last.start < fewest_groups => last.end += 1,
             last => {
@@ -287,6 +287,28 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
     };
     let is_by_spark = memchr::memmem::find(&footer, super::calendar::SPARK_VERSION.as_bytes()).is_some();
     Ok(Described { survey, ids, is_by_spark })
+}
+
+/// Calls `visit` with the path and the rows of each row group that a `_metadata` file lists in other files. There are none if it is
+/// not Parquet.
+pub fn visit_summary(
+    file: &File,
+    mut visit: impl FnMut(&str, u64) -> Result<(), Error>,
+) -> Result<(), Error> {
+    if file.head(MAGIC.len() as u64)?[..] != MAGIC {
+        return Ok(());
+    }
+    let handle = file.open()?;
+    let footer = handle.read(locate(file, &handle)?).map_err(|error| Error::at(file, error))?;
+    let outline = outline(file, &footer)?;
+    let mut outcome = Ok(());
+    let visit_group = |rows, _, path: &[u8]| {
+        if outcome.is_ok() && !path.is_empty() {
+            outcome = visit(&String::from_utf8_lossy(path), rows);
+        }
+    };
+    contain(file, || outline.visit_groups(visit_group))?;
+    outcome
 }
 
 /// The label and the columns' names of a file that Phantom wrote as a result, or `None` for any other file.

@@ -34,7 +34,7 @@ mod wide_wholes;
 mod write;
 
 pub use checksum::is_damaged;
-pub use footer::{Described, LABEL_KEY, describe, result_label, survey};
+pub use footer::{Described, LABEL_KEY, describe, result_label, survey, visit_summary};
 pub use read::{Reader, read_whole};
 pub use verbatim::{Excerpt, Excerpts, decode_excerpt};
 pub use write::{ColumnwiseWriter, ParquetWriter, RowGroup};

@@ -33,6 +33,7 @@ const PAIRS: i16 = 5;
 const NAME: i16 = 4;
 const CHILDREN: i16 = 5;
 const LOGICAL_TYPE: i16 = 10;
+const CHUNKS: i16 = 1;
 const GROUP_BYTES: i16 = 2;
 /// Those in a pair.
 const KEY: i16 = 1;
@@ -118,12 +119,13 @@ impl<'a> Outline<'a> {
     }
 
     /// Reads the rest, and returns only Arrow's schema, if that is there. `visit` gets the rows and the uncompressed bytes of
-    /// each row group.
-    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64)) -> Result<Option<&'a [u8]>> {
+    /// each row group, and the path of its file if that is another.
+    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64, &'a [u8])) -> Result<Option<&'a [u8]>> {
         let Self { mut input, unread, groups, .. } = self;
         for _ in 0..groups {
             let mut rows = 0;
             let mut bytes = 0;
+            let mut path: &[u8] = &[];
             input.read_struct_begin()?;
             loop {
                 let field = input.read_field_begin()?;
@@ -131,6 +133,16 @@ impl<'a> Outline<'a> {
                     (_, TType::Stop) => break,
                     (Some(ROWS), TType::I64) => rows = input.read_i64()?.try_into()?,
                     (Some(GROUP_BYTES), TType::I64) => bytes = input.read_i64()?.try_into().unwrap_or(0),
+                    (Some(CHUNKS), TType::List) => {
+                        let list = input.read_list_begin()?;
+                        if list.size > 0 && list.element_type != TType::Struct {
+                            return Err("a row group's columns have the wrong type".into());
+                        }
+                        for _ in 0..list.size {
+                            // A chunk has its path where a pair has its key.
+                            (path, _) = next_pair(&mut input, &unread)?;
+                        }
+                    }
                     (Some(ROWS | GROUP_BYTES), _) => {
                         return Err("a row group's size has the wrong type".into());
                     }
@@ -138,7 +150,7 @@ impl<'a> Outline<'a> {
                 }
             }
             input.read_struct_end()?;
-            visit(rows, bytes);
+            visit(rows, bytes, path);
         }
         let mut arrow_schema = None;
         loop {
