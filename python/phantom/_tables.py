@@ -3,7 +3,6 @@
 import json
 import numbers
 import sys
-import warnings
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, ValuesView
 from datetime import date, datetime, time, timedelta
@@ -204,8 +203,15 @@ def from_columns(columns: Sequence[tuple[str, Any]]) -> pa.Table:
     return _with_pandas_types(pa.table(dict(columns)), ids=1)
 
 
-def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table]:
-    """The edge and vertex tables, with attributes as columns. An undirected edge is one each way."""
+def is_undirected(graph: Any) -> bool:
+    return not graph.is_directed()
+
+
+def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table, dict[str, str]]:
+    """The edge and vertex tables, with attributes as columns. An undirected edge is one each way.
+
+    An attribute may be called `src`, `dst` or `id`. The dict then says what that column of ids is called.
+    """
     if all(isinstance(vertex, numbers.Integral) for vertex in graph):
         id_type = pa.int64()
     elif all(isinstance(vertex, str) for vertex in graph):
@@ -215,21 +221,28 @@ def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table]:
             "a graph's vertices must be all integers or all strings; see networkx.relabel_nodes"
         )
     edges = list(graph.edges(data=True))
-    if not graph.is_directed():
+    if is_undirected(graph):
         edges += [(dst, src, attributes) for src, dst, attributes in edges if src != dst]
-    return _table(["src", "dst"], id_type, edges), _table(["id"], id_type, list(graph.nodes(data=True)))
+    edge_table, ends = _table(["src", "dst"], id_type, edges)
+    vertex_table, ids = _table(["id"], id_type, list(graph.nodes(data=True)))
+    return edge_table, vertex_table, ends | ids
 
 
-def _table(id_names: Sequence[str], id_type: pa.DataType, rows: Sequence[tuple[Any, ...]]) -> pa.Table:
-    """Each row is its ids and then a dict of attributes."""
+def _table(
+    id_names: Sequence[str], id_type: pa.DataType, rows: Sequence[tuple[Any, ...]]
+) -> tuple[pa.Table, dict[str, str]]:
+    """Each row is its ids and then a dict of attributes. The ids whose names those take get others."""
     attributes: list[Mapping[Any, Any]] = [row[-1] for row in rows]
     names = dict.fromkeys(name for row in attributes for name in row)
-    columns = {str(name): [row.get(name) for row in attributes] for name in names}
-    for name in columns:
-        if name in id_names:
-            warnings.warn(f"the attribute `{name}` was left out; rename it to keep it", stacklevel=4)
-    try:
-        ids = {name: pa.array([row[i] for row in rows], id_type) for i, name in enumerate(id_names)}
-    except OverflowError as error:
-        raise InvalidInput("an integer id must fit an int64; use strings for longer ones") from error
-    return to_arrow(columns | ids)
+    columns: dict[str, Any] = {str(name): [row.get(name) for row in attributes] for name in names}
+    renamed = {}
+    for position, name in enumerate(id_names):
+        ids = [row[position] for row in rows]
+        own = name
+        while own in columns and list(map(repr, columns[own])) != list(map(repr, ids)):
+            own = renamed[name] = f"node_{own}"
+        try:
+            columns[own] = pa.array(ids, id_type)
+        except OverflowError as error:
+            raise InvalidInput("an integer id must fit an int64; use strings for longer ones") from error
+    return to_arrow(columns), renamed

@@ -59,7 +59,16 @@ class Cluster:
         if spec is None and (edges is None or (isinstance(edges, list | tuple) and not edges)):
             raise InvalidInput("give `edges`, a table of them, or `spec`, a TOML file that lists tables")
         if _tables.is_networkx(edges):
-            edges, nodes = _tables.from_networkx(edges)
+            if _tables.is_undirected(edges):
+                # Its table has each edge both ways already.
+                flags.pop("undirected", None)
+            edges, nodes, renamed = _tables.from_networkx(edges)
+            if vertices is not None:
+                renamed.pop("id", None)
+            flags = {
+                **flags,
+                **{flag: name for flag, name in renamed.items() if flags.get(flag) in (None, flag)},
+            }
             vertices = nodes if vertices is None else vertices
         with contextlib.ExitStack() as staged:
 

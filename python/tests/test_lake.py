@@ -417,6 +417,30 @@ def test_a_manifest_that_was_cut_between_two_blocks_is_refused(
         load(cluster, path)
 
 
+def test_a_list_of_manifests_that_has_only_its_header_is_refused(
+    cluster: phantom.Cluster, tmp_path: Path
+) -> None:
+    table, path = iceberg_table(tmp_path)
+    table.append(accounts(range(10)))
+    (file,) = path.glob("metadata/snap-*.avro")
+    whole = file.read_bytes()
+    file.write_bytes(whole[: whole.index(whole[-16:]) + 16])
+    with pytest.raises(phantom.InvalidInput, match="cut short"):
+        load(cluster, path)
+
+
+@pytest.mark.parametrize("emptied", [1, 2])
+def test_a_delta_commit_of_no_bytes_is_refused(
+    cluster: phantom.Cluster, tmp_path: Path, emptied: int
+) -> None:
+    write_deltalake(tmp_path, accounts(range(10)))
+    DeltaTable(tmp_path).delete("id < 5")
+    write_deltalake(tmp_path, accounts(range(10, 12)), mode="append")
+    (tmp_path / f"_delta_log/{emptied:020}.json").write_bytes(b"")
+    with pytest.raises(phantom.InvalidInput, match=f"{emptied}.json has no bytes"):
+        load(cluster, tmp_path)
+
+
 def test_a_page_that_fails_its_checksum_fails_the_load(cluster: phantom.Cluster, tmp_path: Path) -> None:
     path = tmp_path / "accounts.parquet"
     pq.write_table(

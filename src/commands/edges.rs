@@ -68,8 +68,8 @@ impl Args {
             time,
             direction,
             limit,
-            after: None,
             loaded_by,
+            ..Default::default()
         };
         let (rows, unknown) = pick_edges(client, &graph, &request).await?;
         if let Some(first) = unknown.first() {

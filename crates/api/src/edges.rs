@@ -33,6 +33,9 @@ pub struct EdgesRequest {
     /// The user who loaded the snapshot, or `.operator`. By default it is the caller's own, or else the operator's.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub loaded_by: Option<String>,
+    /// Whether the server itself has written the `src` and `dst` in `edge_where`, so that they can only mean a row's ends.
+    #[serde(skip)]
+    pub means_ends: bool,
 }
 
 /// Some of the rows at a vertex.

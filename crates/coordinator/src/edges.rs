@@ -7,7 +7,7 @@ use bytes::Bytes;
 use phantom_api::{Direction, Edges, EdgesRequest, ErrorKind, MAX_ROWS, Mention, Result};
 use phantom_filter::{Filter, time_field};
 use phantom_format::columns::{Field, decimal};
-use phantom_protocol::{EdgeQuery, EdgesFound, Latest, PickEdges, Route, Snapshot};
+use phantom_protocol::{EdgeQuery, EdgesFound, Latest, Of, PickEdges, Route, Snapshot};
 use serde_json::json;
 
 use crate::admission::shorten;
@@ -42,7 +42,7 @@ pub fn pick_of(
     let invalid = |reason: String| ErrorKind::Invalid.because(shorten(reason));
     let fields = rights.conceal(snapshot.clone()).row_fields();
     let latest = latest_of(&request, &fields, rights)?;
-    let EdgesRequest { among, at, edge_where: filter, limit, after, .. } = request;
+    let EdgesRequest { among, at, edge_where: filter, limit, after, means_ends, .. } = request;
     let (ids, needs_both_ends) = match (among, at) {
         (Some(ids), None) => (ids, true),
         (None, Some(ids)) => (ids, false),
@@ -58,6 +58,9 @@ pub fn pick_of(
         let advice =
             if snapshot.edge_fields.is_empty() { "; load it with --edge-columns to keep any" } else { "" };
         let filter = Filter::parse(filter).map_err(|error| invalid(format!("--edge-where: {error}")))?;
+        if !means_ends {
+            snapshot.refuse_doubtful(Of::Row, filter.columns()).map_err(invalid)?;
+        }
         filter.check(&fields).map_err(|error| invalid(format!("--edge-where: {error}{advice}")))?;
     }
     let columns =

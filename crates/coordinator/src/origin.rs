@@ -51,6 +51,9 @@ impl Asked {
 
     /// Adds which version of each table was read, if any has a log.
     pub fn note_versions(&mut self, versions: &BTreeMap<String, i64>) {
+        let versions = BTreeMap::from_iter(
+            versions.iter().filter(|(path, _)| !path.ends_with(phantom_tables::SCHEMA_SUFFIX)),
+        );
         if !versions.is_empty() {
             self.source["versions"] = shown(json!(versions));
         }

@@ -8,7 +8,7 @@ use phantom_api::{ErrorKind, MAX_ROWS, Result, Rows, RowsColumn, RowsRequest};
 use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Column, Field, Kind, decimal};
 use phantom_format::graph::Ranking;
-use phantom_format::jobs::Id;
+use phantom_format::jobs::{Id, restore_integers};
 use phantom_protocol::{Fault, PARENT_COLUMN, Pick, PickRows, Route, StoredResult};
 use phantom_runtime::holders::first_answer;
 use phantom_transport::{Client, Request};
@@ -51,13 +51,22 @@ pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
     }
 }
 
-/// A command line cannot tell a number from a string, so either is taken for what the snapshot has.
+/// A command line cannot tell a number from a string, so either is taken for what the snapshot has. A whole float is an integer, as
+/// among a job's sources.
 pub fn id_of(value: &Value, is_text: bool) -> Result<Id> {
-    let id = match value {
-        Value::String(text) if is_text => Some(Id::Text(text.clone())),
-        Value::Number(number) if is_text => Some(Id::Text(number.to_string())),
-        Value::String(text) => text.trim().parse().ok().map(Id::Int),
-        other => other.as_i64().map(Id::Int),
+    let mut read = match value {
+        Value::String(text) if is_text => return Ok(Id::Text(text.clone())),
+        Value::String(text) => {
+            let text = text.trim();
+            text.parse::<i64>().map(Value::from).or(text.parse::<f64>().map(Value::from)).unwrap_or_default()
+        }
+        Value::Number(_) => value.clone(),
+        _ => Value::Null,
+    };
+    restore_integers(&mut read);
+    let id = match is_text {
+        true => read.as_number().map(|number| Id::Text(number.to_string())),
+        false => read.as_i64().map(Id::Int),
     };
     let ids = if is_text { "strings" } else { "integers" };
     id.ok_or_else(|| {

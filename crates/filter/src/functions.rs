@@ -7,7 +7,7 @@ use crate::computed::{Computed, Type, union};
 use crate::error::Error;
 use crate::expression::Function;
 use crate::scalar::Operator;
-use crate::times;
+use crate::{times, uuids};
 
 /// Folds the parts one at a time, so that only a few are held however many there are.
 pub fn call(
@@ -53,6 +53,14 @@ fn of_double(argument: Computed, function: impl Fn(f64) -> Option<f64>) -> Resul
 fn starts_with(text: Computed, start: Computed) -> Result<Computed, Error> {
     let column = match (&text.column, &start.column) {
         (Column::Text(texts), Column::Text(starts)) => {
+            let mut pairs = texts.iter().zip(starts).filter_map(|(text, start)| text.zip(start));
+            if let Some((text, _)) =
+                pairs.find(|(text, start)| uuids::starts_respelled(text.as_ref(), start.as_ref()))
+            {
+                return Err(Error(format!(
+                    "starts_with is given '{text}', whose start the filter spells in capitals; write it so"
+                )));
+            }
             Column::Bool(BooleanArray::from_binary(texts, starts, |text, start| text.starts_with(start)))
         }
         (Column::Bytes(texts), Column::Bytes(starts)) => {

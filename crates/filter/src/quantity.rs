@@ -28,6 +28,7 @@ use crate::terms::{self, Term};
 /// A parsed measure, which knows nothing yet of any table.
 pub struct Quantity {
     whole: Expression,
+    written: Vec<String>,
     purpose: Purpose,
     may_read_edge_columns: bool,
     /// What the names of the columns of each [`End`] begin with.
@@ -64,6 +65,7 @@ impl Quantity {
                  a vertex's columns are `other.{name:.200}` and `self.{name:.200}`"
             )));
         }
+        let written = names.iter().map(|&name| name.to_owned()).collect();
         let mut whole = match &measure.rows {
             Some(rows) => {
                 let [own, other] = if rows.roles[0] { ["src", "dst"] } else { ["dst", "src"] };
@@ -80,6 +82,7 @@ impl Quantity {
         }
         let mut quantity = Self {
             whole,
+            written,
             purpose: measure.purpose,
             may_read_edge_columns: measure.rows.is_some(),
             prefixes,
@@ -118,6 +121,11 @@ impl Quantity {
             true => format!("{RESPELLED}. Or else a decimal has over {} digits", Fixed::PACKED_DIGITS),
             false => overflow,
         })
+    }
+
+    /// The names in it as its user wrote them, before `src` and `dst` became the ids of its ends.
+    pub fn written(&self) -> &[String] {
+        &self.written
     }
 
     /// The vertex columns that it reads at either end.

@@ -5,10 +5,11 @@
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use phantom_format::columns::Value;
 use phantom_format::jobs::End;
+use phantom_format::uuids;
 
 use crate::computed::{Computed, Type, if_any};
 use crate::fixed::Fixed;
-use crate::{cells, text_dates, uuids};
+use crate::{cells, text_dates};
 
 /// A term has two bits in its record's word of flags.
 const NULL: u64 = 1;
@@ -30,7 +31,7 @@ pub fn pack(computed: &Computed, row: usize, position: usize, flags: &mut u64, w
             None => has_overflowed = true,
         },
         value @ Value::String(text) => {
-            let meaning = uuids::usual_spelling(text).or_else(|| text_dates::meaning(text));
+            let meaning = uuids::usual_spelling(text).map(Vec::from).or_else(|| text_dates::meaning(text));
             words[0] = packed::<1>(value)[0];
             words[1] = packed::<1>(meaning.as_deref().map_or(Value::Null, Value::String))[0];
         }

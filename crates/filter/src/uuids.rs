@@ -7,24 +7,21 @@
 use std::ops::RangeInclusive;
 
 use phantom_format::columns::Strings;
+use phantom_format::uuids::usual_spelling;
 
 use super::error::Error;
-
-const DIGITS: usize = 32;
-/// With hyphens, and braces around it.
-const LONGEST: usize = DIGITS + 6;
 
 /// The usual spellings of those `literals` that are UUIDs in an unusual one, sorted.
 pub fn respelled<'a>(literals: impl Iterator<Item = &'a [u8]>) -> Strings {
     let mut usual: Vec<_> =
         literals.filter_map(|text| usual_spelling(text).filter(|usual| usual != text)).collect();
     usual.sort_unstable();
-    usual.iter().map(Vec::as_slice).collect()
+    usual.iter().map(|usual| &usual[..]).collect()
 }
 
 /// `literal` and its usual spelling, in order, if it is a UUID in an unusual one.
 pub fn spellings(literal: &[u8]) -> Option<RangeInclusive<Vec<u8>>> {
-    let usual = usual_spelling(literal).filter(|usual| usual != literal)?;
+    let usual = usual_spelling(literal).filter(|usual| usual != literal)?.to_vec();
     Some(if literal < &usual[..] { literal.to_vec()..=usual } else { usual..=literal.to_vec() })
 }
 
@@ -36,19 +33,14 @@ pub fn is_between(value: &[u8], spellings: &RangeInclusive<Vec<u8>>) -> bool {
 
 /// Whether `usual` is a UUID in the usual spelling, and `other` the same one.
 pub fn is_respelled(usual: &[u8], other: &[u8]) -> bool {
-    usual.len() == DIGITS + 4 && usual_spelling(other).is_some_and(|spelling| spelling == usual)
+    usual_spelling(other).is_some_and(|spelling| spelling == usual)
 }
 
-/// That of `text`, if it is a UUID.
-pub fn usual_spelling(text: &[u8]) -> Option<Vec<u8>> {
-    let text = Some(text).filter(|text| (DIGITS..=LONGEST).contains(&text.len()))?;
-    let mut digits: Vec<_> =
-        text.iter().filter(|byte| !b"-{}".contains(byte)).map(u8::to_ascii_lowercase).collect();
-    if digits.len() != DIGITS || !digits.iter().all(u8::is_ascii_hexdigit) {
-        return None;
-    }
-    [20, 16, 12, 8].into_iter().for_each(|at| digits.insert(at, b'-'));
-    Some(digits)
+/// Whether `text` is a UUID in the usual spelling, whose first group and more `start` spells with capitals.
+pub fn starts_respelled(text: &[u8], start: &[u8]) -> bool {
+    start.len() >= 8
+        && text.get(..start.len()).is_some_and(|own| own != start && own.eq_ignore_ascii_case(start))
+        && is_respelled(text, text)
 }
 
 pub fn misspelled(column: &str, value: &[u8]) -> Error {

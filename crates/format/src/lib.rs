@@ -9,3 +9,4 @@ pub mod groups;
 pub mod jobs;
 pub mod json;
 pub mod pass;
+pub mod uuids;

@@ -164,9 +164,10 @@ impl Source {
         with_plan!(self, plan => &plan.warnings)
     }
 
-    /// Whether its vertex table has a column `id` beside that of its ids.
-    pub fn has_another_id(&self) -> bool {
-        self.warnings().iter().any(|warning| warning.starts_with(phantom_tables::ID_LEFT_OUT))
+    /// Whether a table has a column `id`, `src` or `dst` beside the one that jobs know by that `name`.
+    pub fn has_another(&self, name: &str) -> bool {
+        let start = phantom_tables::left_out_for_ids(name);
+        self.warnings().iter().any(|warning| warning.starts_with(&start))
     }
 
     /// What must hold once all ids have been read.

@@ -9,7 +9,7 @@ use crate::{Reason, Storage, Table};
 const ADVICE: &str = "this Phantom was built without its feature `lake`; use a build that has the default features, or write the \
                       table's current rows to plain Parquet, and load that";
 
-pub fn read(_path: &str, _version: Option<i64>, _storage: &Storage) -> Result<Table, Reason> {
+pub fn read(_path: &str, _version: crate::Wanted, _storage: &Storage) -> Result<Table, Reason> {
     Err(ADVICE.into())
 }
 

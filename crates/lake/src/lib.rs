@@ -38,11 +38,22 @@ pub use self::vectors::{read_inline_vector, read_vector};
 #[cfg(not(feature = "readers"))]
 use self::{absent as delta, absent as iceberg};
 
+/// Which version of a table is to be read. By default it is the current one.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub struct Wanted {
+    /// As [`Table::version`].
+    pub version: Option<i64>,
+    /// As [`Table::schema`].
+    pub schema: Option<i32>,
+}
+
 /// One version of a table.
 #[derive(Clone)]
 pub struct Table {
     /// Delta's version, or the id of Iceberg's snapshot. An Iceberg table that has never had rows has none.
     pub version: Option<i64>,
+    /// The id of Iceberg's schema, unless it is the one with which that snapshot was written. A change of schema makes no snapshot.
+    pub schema: Option<i32>,
     /// Its schema at that version.
     pub columns: Vec<Column>,
     /// The Parquet files that have its rows.

@@ -5,7 +5,7 @@ use phantom_store::Error;
 use phantom_store::file::File;
 
 use crate::names::{HINT, LOG_FOLDER, delta_table_of, iceberg_table_of, is_metadata};
-use crate::{Reason, Storage, Table, Type, delta, iceberg};
+use crate::{Reason, Storage, Table, Type, Wanted, delta, iceberg};
 
 /// How often a log is read at most, if its writers spoil each reading.
 const MOST_READINGS: usize = 8;
@@ -51,16 +51,16 @@ impl Log {
         delta_table_of(path).or_else(of_metadata).unwrap_or(path)
     }
 
-    /// Reads one `version` of the table at `path`, or else the current one. The `storage` is left as that reading found it.
+    /// Reads the `wanted` version of the table at `path`. The `storage` is left as that reading found it.
     ///
     /// Writers add to a log, replace its hints and clean it up, and take no lock that a reader could. So an error is held against
     /// the table only if its log was the same before and after the reading that met it.
-    pub fn read(self, path: &str, version: Option<i64>, storage: &mut Storage) -> Result<Table, Error> {
+    pub fn read(self, path: &str, wanted: Wanted, storage: &mut Storage) -> Result<Table, Error> {
         let path = path.trim_end_matches('/');
         let folders = self.folders(path);
         let mut before = Vec::new();
         for _ in 1..MOST_READINGS {
-            let error = match self.read_once(path, version, storage) {
+            let error = match self.read_once(path, wanted, storage) {
                 Err(error) if error.outage().is_none() => error,
                 outcome => return outcome,
             };
@@ -70,7 +70,7 @@ impl Log {
             }
             *storage = storage.relisted(&folders, &before);
         }
-        self.read_once(path, version, storage)
+        self.read_once(path, wanted, storage)
     }
 
     /// Those that say what is current. There are none if `path` names a file of metadata.
@@ -84,11 +84,11 @@ impl Log {
         names.iter().map(|name| format!("{}/{name}", Self::folder_of(path))).collect()
     }
 
-    fn read_once(self, path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Error> {
+    fn read_once(self, path: &str, wanted: Wanted, storage: &Storage) -> Result<Table, Error> {
         let read = || match self {
-            Self::Delta => delta::read(Self::folder_of(path), version, storage),
-            Self::Iceberg => iceberg::read(path, version, storage),
-            Self::Both => read_both(path, version, storage),
+            Self::Delta => delta::read(Self::folder_of(path), wanted, storage),
+            Self::Iceberg => iceberg::read(path, wanted, storage),
+            Self::Both => read_both(path, wanted, storage),
         };
         let format = match self {
             Self::Delta => "Delta",
@@ -130,16 +130,16 @@ fn are_same(before: &[File], after: &[File]) -> bool {
     before.len() == after.len() && before.iter().zip(after).all(is_same)
 }
 
-fn read_both(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
-    let table = delta::read(path, version, storage);
-    if version.is_some() {
+fn read_both(path: &str, wanted: Wanted, storage: &Storage) -> Result<Table, Reason> {
+    let table = delta::read(path, wanted, storage);
+    if wanted.version.is_some() {
         // Delta counts its versions, and Iceberg draws them from 63 bits, so a version names its log.
-        return table.or_else(|_| iceberg::read(path, version, storage));
+        return table.or_else(|_| iceberg::read(path, wanted, storage));
     }
     let table = table?;
     let own = contents(&table);
     for metadata in iceberg::possibly_current(path, storage)? {
-        let other = iceberg::read(&metadata, None, storage)?;
+        let other = iceberg::read(&metadata, wanted, storage)?;
         if contents(&other) != own {
             return Err("its two logs disagree, so one is out of date".into());
         }

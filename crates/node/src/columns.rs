@@ -45,6 +45,8 @@ pub struct ShardResult {
     rows_before: Vec<u32>,
     /// Each has a value for every row.
     pub columns: Vec<ResultColumn>,
+    /// If it is of another snapshot, a vertex that has no row only because that one spells its id in another way.
+    pub respelled: Option<u32>,
 }
 
 /// A column that may still have to be decoded.
@@ -59,7 +61,7 @@ impl ShardResult {
         for word in has_row.words() {
             rows_before.push(rows_before[rows_before.len() - 1] + word.count_ones());
         }
-        Self { output, has_row, rows_before, columns }
+        Self { output, has_row, rows_before, columns, respelled: None }
     }
 
     /// The row of the vertex at `index`, if it has one.

@@ -74,6 +74,7 @@ mod segments;
 mod session;
 mod shuffle;
 mod silences;
+mod spellings;
 mod split_writer;
 mod sum;
 mod timelines;

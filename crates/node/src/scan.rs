@@ -90,7 +90,7 @@ impl Scan<'_> {
             let mut done = 0;
             while done < indices.len() {
                 let (count, columns) = used.next(indices.len() - done).await?;
-                if let Some(reason) = used.excess() {
+                if let Some(reason) = used.refusal() {
                     return Ok(Err(Failure::Columns(reason)));
                 }
                 let mut columns = BTreeMap::from_iter(columns);

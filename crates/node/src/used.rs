@@ -62,6 +62,8 @@ pub struct UsedColumns<'a> {
     names: Names,
     /// The bytes of the ids of all keys up to the end of that part.
     spelled: u64,
+    /// The id of a vertex that one of the results spells in another way.
+    respelled: Option<String>,
     next: usize,
 }
 
@@ -120,8 +122,15 @@ impl<'a> UsedColumns<'a> {
             named: 0..0,
             names: Names::none(),
             spelled: 0,
+            respelled: None,
             next: 0,
         };
+        let joined = |&output: &Object| elsewhere.joined.get(&(output, shard.route.shard))?.respelled;
+        if let Some(index) = columns.wanted.keys().find_map(joined)
+            && let Value::String(id) = shard.ids().await?.get(index as usize)
+        {
+            columns.respelled = Some(String::from_utf8_lossy(id).into());
+        }
         columns.read_stretch().await?;
         if columns.numbers.iter().any(|numbers| matches!(numbers.meaning, Meaning::Indices | Meaning::Keys)) {
             columns.ids = shard.ids().await?;
@@ -161,8 +170,13 @@ impl<'a> UsedColumns<'a> {
         Ok((positions.len(), columns))
     }
 
-    /// Why the filter must fail, if the rows that have been looked up name more than is worth spelling out.
-    pub fn excess(&self) -> Option<String> {
+    /// Why the filter must fail, if a result has missed its vertex, or the rows that have been looked up name more than is worth spelling out.
+    pub fn refusal(&self) -> Option<String> {
+        if let Some(id) = &self.respelled {
+            return Some(format!(
+                "a result that it uses spells the id {id:?} in another way; load both snapshots with one spelling"
+            ));
+        }
         let limit = self.shard.node.config.memory.unwrap_or(0);
         let most = MOST_SPELLED.max(limit) + SPELLED_A_ROW * self.order.len() as u64;
         (self.spelled > most).then(|| {

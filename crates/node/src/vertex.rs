@@ -27,7 +27,9 @@ async fn find(
     FindVertex { snapshot, id, directory }: FindVertex,
     _: Vec<Bytes>,
 ) -> Result<(Option<(u32, u32)>, Vec<Bytes>), Fault> {
-    let places = edges::find(&node, &snapshot, &[id], &directory, false).await?;
+    let places = edges::find(&node, &snapshot, std::slice::from_ref(&id), &directory, false).await?;
+    crate::spellings::refuse_respelled(&node, &snapshot, places.is_empty().then_some(&id), &directory)
+        .await?;
     Ok((places.first().map(|&(shard, index, _)| (shard, index)), Vec::new()))
 }
 

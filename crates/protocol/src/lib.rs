@@ -47,7 +47,7 @@ pub use report::{
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
 pub use segments::SegmentId;
-pub use snapshot::{ShardSize, Snapshot, blob_name, parse_blob_name};
+pub use snapshot::{Of, ShardSize, Snapshot, blob_name, parse_blob_name};
 pub use splits::StoredSplit;
 pub use vertex::{FindVertex, ReadVertex};
 pub use whereabouts::{Found, HeldSplit, Sought, Sources};

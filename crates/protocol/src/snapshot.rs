@@ -37,9 +37,21 @@ pub struct Snapshot {
     /// Whether its vertex table had a column `id` beside that of its ids, so that a job may mean either by that name.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_another_id: bool,
+    /// Those of `src` and `dst` of which the same holds in its edge table.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub other_ends: Vec<String>,
     /// The segments of earlier loads that it lists beside its own, oldest first.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub inherited: Vec<SegmentId>,
+}
+
+/// Whose columns an expression names.
+#[derive(Clone, Copy, Debug)]
+pub enum Of {
+    /// A vertex's.
+    Vertex,
+    /// Those of a row of edges, and after `self.` and `other.` those of its ends.
+    Row,
 }
 
 /// How many vertices a shard has, and how many pieces its ids and its body are stored as.
@@ -60,6 +72,7 @@ impl Snapshot {
             row_ends: Vec::new(),
             chunks: Vec::new(),
             has_another_id: false,
+            other_ends: Vec::new(),
             inherited: Vec::new(),
         }
     }
@@ -86,7 +99,12 @@ impl Snapshot {
             row_pieces,
             row_ends,
             chunks: summary.shards.iter().map(|shard| shard.chunks).collect(),
-            has_another_id: source.has_another_id(),
+            has_another_id: source.has_another("id"),
+            other_ends: ["src", "dst"]
+                .into_iter()
+                .filter(|end| source.has_another(end))
+                .map(From::from)
+                .collect(),
             inherited: Vec::new(),
         }
     }
@@ -169,6 +187,28 @@ impl Snapshot {
     pub fn row_fields(&self) -> Vec<Field> {
         let ends = ["src", "dst"].map(|end| self.id_field(end));
         [&ends[..], &self.edge_fields].concat()
+    }
+
+    /// Fails if one of the `names` that a user has written may mean an id, or another column of the table that it was loaded from.
+    pub fn refuse_doubtful<'a>(
+        &self,
+        of: Of,
+        names: impl IntoIterator<Item = &'a str>,
+    ) -> Result<(), String> {
+        let doubt = |name| match (of, name) {
+            (Of::Vertex, "id") | (Of::Row, "self.id" | "other.id") if self.has_another_id => {
+                Some(("id", "the vertex's id", "text"))
+            }
+            (Of::Row, end) if self.other_ends.iter().any(|other| other == end) => {
+                Some((end, "an end of the edge", "TYPE"))
+            }
+            _ => None,
+        };
+        let Some((name, meaning, kind)) = names.into_iter().find_map(doubt) else { return Ok(()) };
+        Err(format!(
+            "`{name}` may mean {meaning}, or the table's column `{name}`, which the load left out; load it again with \
+             --type {name}={kind} if you mean the first, and rename that column if you mean the second"
+        ))
     }
 
     fn id_field(&self, name: &str) -> Field {

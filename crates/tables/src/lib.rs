@@ -134,8 +134,15 @@ impl std::str::FromStr for MissingHeader {
 /// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
 pub const READERS_VERSION: u32 = 7;
 
-/// How the warning begins of a plan that leaves out its vertex table's own `id`. Nobody can tell which column a job means by that name.
-pub const ID_LEFT_OUT: &str = "the column `id` was left out, because";
+/// How the warning begins of a plan in which `id`, `src` or `dst` is the `name` of another column than the one that jobs know by it.
+/// Nobody can tell which of the two a job means.
+pub fn left_out_for_ids(name: &str) -> String {
+    format!("the column `{name}` was left out, because")
+}
+
+/// Among a plan's [versions](Plan::versions), this follows the path of an Iceberg table to give its schema, if that has changed since its
+/// snapshot.
+pub const SCHEMA_SUFFIX: &str = "\0schema";
 
 /// The type of a graph's ids.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -112,13 +112,18 @@ impl Rows {
             .collect()
     }
 
-    /// The vertex columns that it names, at either end.
-    pub fn vertex_columns(&self) -> Result<BTreeSet<String>, String> {
+    /// The names in its condition and its values, as they are written.
+    pub fn names(&self) -> Result<BTreeSet<String>, String> {
         let condition = self.parse_condition()?;
         let values = self.parse_values()?;
         let names = values.iter().flat_map(|(_, value)| value.columns());
-        let names =
-            names.chain(condition.iter().flat_map(Filter::columns)).filter(|name| !ENDS.contains(name));
+        Ok(names.chain(condition.iter().flat_map(Filter::columns)).map(str::to_owned).collect())
+    }
+
+    /// The vertex columns that it names, at either end.
+    pub fn vertex_columns(&self) -> Result<BTreeSet<String>, String> {
+        let names = self.names()?;
+        let names = names.iter().map(String::as_str).filter(|name| !ENDS.contains(name));
         Ok(names.filter_map(EndColumn::named).map(|column| column.name.to_owned()).collect())
     }
 

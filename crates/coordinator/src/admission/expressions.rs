@@ -7,7 +7,7 @@ use phantom_algorithms::Registry;
 use phantom_filter::{Filter, Quantity, RowQuery};
 use phantom_format::columns::Field;
 use phantom_format::jobs::{Job, Measure, Numbers};
-use phantom_protocol::Snapshot;
+use phantom_protocol::{Of, Snapshot};
 
 use super::PlannedUse;
 
@@ -20,19 +20,23 @@ pub fn check(
     let fields = snapshot.filterable();
     for text in job.filters() {
         let filter = Filter::parse(text).map_err(|error| error.to_string())?;
-        refuse_doubtful_id(filter.columns().contains(&"id"), snapshot)?;
+        snapshot.refuse_doubtful(Of::Vertex, filter.columns())?;
         if !reads_a_result(filter.columns(), uses, &fields)
             .map_err(|reason| format!("bad filter: {reason}"))?
         {
             filter.check(&fields).map_err(|error| error.to_string())?;
         }
     }
+    if let Some(Ok(filter)) = job.edge_where.as_deref().map(Filter::parse) {
+        snapshot.refuse_doubtful(Of::Row, filter.columns())?;
+    }
     if let Some(query) = algorithms.edge_query(job) {
-        RowQuery::bind(&query, &snapshot.row_fields())?;
+        let query = RowQuery::bind(&query, &snapshot.row_fields())?;
+        snapshot.refuse_doubtful(Of::Row, query.columns().iter().map(String::as_str))?;
     }
     if let Some(rows) = algorithms.rows(job) {
         let names = rows.vertex_columns()?;
-        refuse_doubtful_id(names.contains("id"), snapshot)?;
+        snapshot.refuse_doubtful(Of::Row, rows.names()?.iter().map(String::as_str))?;
         let has_results = reads_a_result(names.iter().map(String::as_str), uses, &fields)?;
         let is_unknown = |name: &str| has_results && fields.iter().all(|field| field.name != name);
         rows.bind(job.edge_where.as_deref(), &snapshot.row_fields(), &fields, is_unknown)?;
@@ -59,7 +63,8 @@ fn check_measure(
 ) -> Result<Option<Numbers>, String> {
     let describe = |error: phantom_filter::Error| error.in_measure(&measure.text);
     let quantity = Quantity::parse(measure).map_err(describe)?;
-    refuse_doubtful_id(quantity.columns().contains("id"), snapshot)?;
+    let of = if measure.is_of_edges { Of::Row } else { Of::Vertex };
+    snapshot.refuse_doubtful(of, quantity.written().iter().map(String::as_str))?;
     if !reads_a_result(quantity.columns(), uses, fields)? {
         let recorder = quantity.bind(fields, &snapshot.edge_fields).map_err(describe)?;
         return Ok(Some(recorder.blank(0).numbers));
@@ -72,15 +77,6 @@ fn check_measure(
         )),
         None => Ok(None),
     }
-}
-
-fn refuse_doubtful_id(reads_id: bool, snapshot: &Snapshot) -> Result<(), String> {
-    if reads_id && snapshot.has_another_id {
-        return Err("`id` may mean the vertex's id, or the table's column `id`, which the load left out; load it again with \
-                    --type id=text if you mean the first, and rename that column if you mean the second"
-            .into());
-    }
-    Ok(())
 }
 
 /// Whether any of some names is a column of a used result. If so, all of them are checked to exist.

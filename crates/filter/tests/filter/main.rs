@@ -266,6 +266,14 @@ fn a_uuid_that_is_spelled_in_another_way_is_not_missed_in_silence() {
 }
 
 #[test]
+fn the_start_of_a_uuid_in_capitals_is_not_missed_in_silence() {
+    let usual = "a50e8400-e29b-41d4-a716-446655440000";
+    assert!(select_days(&[usual], "starts_with(day, 'A50E8400')").unwrap_err().to_string().contains(usual));
+    assert_eq!(select_days(&[usual, "A50E8400"], "starts_with(day, 'a50e8400')"), Ok(vec![0]));
+    assert_eq!(select_days(&[usual, "A1"], "starts_with(day, 'A')"), Ok(vec![1]));
+}
+
+#[test]
 fn a_uuid_is_not_put_on_the_wrong_side_of_one_that_is_spelled_in_another_way() {
     let [low, middle, high] =
         ["5", "a", "f"].map(|digit| format!("{digit}50e8400-e29b-41d4-a716-446655440000"));

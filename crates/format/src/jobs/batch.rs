@@ -98,7 +98,7 @@ fn has_float(value: &Value) -> bool {
 
 /// Makes an integer of each whole float, since pandas writes `2.0` in a column that has gaps. One of more than 15 digits
 /// may have been rounded, and is left.
-fn restore_integers(value: &mut Value) {
+pub fn restore_integers(value: &mut Value) {
     const LEAST_UNSURE: f64 = 1e15;
     match value {
         Value::Array(items) => items.iter_mut().for_each(restore_integers),

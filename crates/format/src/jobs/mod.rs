@@ -18,7 +18,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use batch::{BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job};
+pub use batch::{
+    BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job, restore_integers,
+};
 pub use edge_query::{EdgeQuery, Wanted};
 pub use measure::{End, Measure, Measured, OverRows};
 pub use numbers::{Cell, Number, Numbers, Units};

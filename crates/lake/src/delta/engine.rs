@@ -167,6 +167,10 @@ impl JsonHandler for StoreEngine {
     ) -> KernelResult<FileDataReadResultIterator> {
         let in_files = Arc::new(arrow_utils::json_arrow_schema(&schema)?);
         self.read_each(files, move |file, url| {
+            // It would pass for a commit that changes nothing, which no writer makes.
+            if file.file.len == 0 {
+                return Err(KernelError::generic(format!("{} has no bytes, so it was cut short", file.file)));
+            }
             let order = arrow_utils::build_json_reorder_indices(&schema)?;
             let lines = io::BufReader::new(file.get_read(0)?);
             let batches = ReaderBuilder::new(in_files.clone()).with_coerce_primitive(true).build(lines)?;

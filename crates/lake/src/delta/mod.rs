@@ -14,12 +14,12 @@ use url::Url;
 
 use self::engine::{StoreEngine, path_at, url_of};
 use crate::vectors::FRAME_BYTES;
-use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, range_at};
+use crate::{Column, DataFile, Deletion, Reason, Storage, Table, Type, Wanted, range_at};
 
 /// Where Spark notes that a column of strings is a `char(n)`.
 const SPARKS_TYPE: &str = "__CHAR_VARCHAR_TYPE_STRING";
 
-pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+pub fn read(path: &str, Wanted { version, .. }: Wanted, storage: &Storage) -> Result<Table, Reason> {
     replay(path, version, storage).map_err(|reason| {
         let Some(delta_kernel::Error::Kernel(error)) = reason.downcast_ref() else { return reason };
         match (error.without_backtrace(), version) {
@@ -85,6 +85,7 @@ fn replay(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, 
         }
     }
     Ok(Table {
+        schema: None,
         version: Some(snapshot.version().try_into()?),
         columns: schema.fields().map(column).collect(),
         files,

@@ -25,13 +25,14 @@ use self::values::{bounds_of, bytes_of, promoted, text_of, type_of};
 use crate::names::{iceberg_table_of, is_metadata};
 use crate::positions::{MOST_PAIRS, SharedPositions};
 use crate::storage::path_of;
-use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, range_at};
+use crate::{Column, DataFile, Deletion, KeyColumn, Reason, Storage, Table, Type, Wanted, range_at};
 
 const NAME_MAPPING: &str = "schema.name-mapping.default";
 const METADATA_FOLDER: &str = "write.metadata.path";
+const TOTAL_FILES: &str = "total-data-files";
 const MANIFESTS_AT_ONCE: usize = 8;
 
-pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table, Reason> {
+pub fn read(path: &str, Wanted { version, schema }: Wanted, storage: &Storage) -> Result<Table, Reason> {
     manifest::allow_any_name();
     let current = match is_metadata(path) {
         true => path.to_owned(),
@@ -50,9 +51,12 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
         None => metadata.current_snapshot(),
     };
     // The schema may have changed since the last rows were written.
-    let schema = match snapshot.filter(|_| version.is_some()) {
-        Some(snapshot) => snapshot.schema(&metadata)?,
-        None => metadata.current_schema().clone(),
+    let schema = match (schema, snapshot.filter(|_| version.is_some())) {
+        (Some(id), _) => {
+            metadata.schema_by_id(id).ok_or_else(|| format!("it has no schema with the id {id}"))?.clone()
+        }
+        (None, Some(snapshot)) => snapshot.schema(&metadata)?,
+        (None, None) => metadata.current_schema().clone(),
     };
     let schema = schemas.iter().find(|it| it.schema_id() == schema.schema_id()).unwrap_or(&schema);
     let mapping: Option<NameMapping> =
@@ -72,6 +76,7 @@ pub fn read(path: &str, version: Option<i64>, storage: &Storage) -> Result<Table
     let log = Log { root, metadata: &metadata, schema, storage };
     Ok(Table {
         version: snapshot.map(|snapshot| snapshot.snapshot_id()),
+        schema: Some(schema.schema_id()).filter(|&id| snapshot.is_some_and(|it| it.schema_id() != Some(id))),
         columns: schema.as_struct().fields().iter().map(column).collect(),
         files: snapshot.map(|snapshot| log.files(snapshot)).transpose()?.unwrap_or_default(),
         ignores_capitals: false,
@@ -110,6 +115,12 @@ impl Log<'_> {
         }
         let list = self.storage.read(&self.locate(snapshot.manifest_list())?)?;
         let list = ManifestList::parse_with_version(&list, self.metadata.format_version())?;
+        // Some writers' totals are off, so they show only that a list has lost all that follows its header.
+        let total = snapshot.summary().additional_properties.get(TOTAL_FILES);
+        if list.entries().is_empty() && total.is_some_and(|total| total.parse::<u64>().is_ok_and(|it| it > 0))
+        {
+            return Err(format!("{} has been cut short", snapshot.manifest_list()).into());
+        }
         let mut files = Vec::new();
         let mut deletes = HashMap::<_, Vec<_>>::new();
         let mut positions = HashMap::<_, Vec<_>>::new();

@@ -176,10 +176,18 @@ async fn gather(
     let PickEdges { query, ids, .. } = &request;
     let mut places = Places::new();
     let mut unknown = BTreeSet::from_iter(0..ids.len());
-    for (shard, index, sought) in find(&node, &query.snapshot, ids, &query.routes[..].into(), true).await? {
+    let directory = query.routes[..].into();
+    for (shard, index, sought) in find(&node, &query.snapshot, ids, &directory, true).await? {
         unknown.remove(&sought);
         places.entry(shard).or_default().push(index);
     }
+    crate::spellings::refuse_respelled(
+        &node,
+        &query.snapshot,
+        unknown.iter().map(|&at| &ids[at]),
+        &directory,
+    )
+    .await?;
     if query.latest.is_some_and(|latest| latest.count == 0) {
         places.clear();
     }

@@ -3,14 +3,18 @@
 use bytemuck::{Pod, Zeroable};
 use parking_lot::Mutex;
 use phantom_format::columns::{Column, Value};
+use phantom_format::uuids;
 use phantom_runtime::Workers;
 
 /// The index is in so many lists, which are filled and sorted side by side.
 const LISTS: usize = 64;
 
 /// Stands for an id, so that no long one travels: an integer and its hash, or 128 bits of a string's hash. The first word is
-/// evenly spread.
+/// evenly spread. The spellings of one UUID differ only in their [`SPELLING`], so they meet.
 pub type Key = [u64; 2];
+
+/// Those bits of a key's last word.
+const SPELLING: u64 = u32::MAX as u64;
 
 /// Where a vertex is.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Pod, Zeroable)]
@@ -28,12 +32,20 @@ struct Entry {
 }
 
 pub fn keys_of(ids: &Column) -> Vec<Key> {
+    let hash =
+        |id: &[u8]| -> Key { bytemuck::pod_read_unaligned(&blake3::hash(id).as_bytes()[..size_of::<Key>()]) };
     let key = |id| match id {
         Value::Int(id) => {
             let stir = |word: u64| (word ^ word >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15);
             [stir(stir(id as u64)), id as u64]
         }
-        Value::String(id) => bytemuck::pod_read_unaligned(&blake3::hash(id).as_bytes()[..size_of::<Key>()]),
+        Value::String(id) => match uuids::usual_spelling(id).filter(|usual| usual != id) {
+            Some(usual) => {
+                let [first, last] = hash(&usual);
+                [first, last & !SPELLING | hash(id)[1] & SPELLING]
+            }
+            None => hash(id),
+        },
         Value::Null | Value::Float(_) => unreachable!("ids are integers or strings"),
     };
     ids.iter().map(key).collect()
@@ -89,8 +101,15 @@ impl Unsorted {
 pub struct Index(Vec<Vec<Entry>>);
 
 impl Index {
-    pub fn find(&self, key: &Key) -> Option<Place> {
+    /// Where the vertex with this `key` is. If there is none, the error has one whose id is the same UUID in another spelling, if any.
+    pub fn find(&self, key: &Key) -> Result<Place, Option<Place>> {
         let list = &self.0[list_of(key)];
-        Some(list[list.binary_search_by_key(key, |entry| entry.key).ok()?].place)
+        let is_alike = |entry: &&Entry| entry.key[0] == key[0] && (entry.key[1] ^ key[1]) & !SPELLING == 0;
+        match list.binary_search_by_key(key, |entry| entry.key) {
+            Ok(at) => Ok(list[at].place),
+            Err(at) => {
+                Err(list[at.saturating_sub(1)..].iter().take(2).find(is_alike).map(|entry| entry.place))
+            }
+        }
     }
 }

@@ -5,7 +5,8 @@
 //!
 //! 1. Each vertex of this snapshot tells the node that its id hashes to where it lives. That makes the [`index`].
 //! 2. The members share out the other snapshot's shards, and send each row to the node that its id hashes to.
-//! 3. That node passes it on to the vertex's shard, or drops it if this snapshot has no such vertex.
+//! 3. That node passes it on to the vertex's shard, or drops it if this snapshot has no such vertex. If this snapshot spells that
+//!    id in another way, the vertex's shard is told, and fails the jobs that read the result.
 //!
 //! Shards are read a few at a time, and only the columns that an expression names travel.
 
@@ -41,6 +42,14 @@ pub type Joined = BTreeMap<(Object, u32), Arc<ShardResult>>;
 struct Rows<T> {
     owners: Vec<T>,
     columns: Vec<Column>,
+}
+
+/// What has come of a result for one shard.
+#[derive(Default)]
+struct Arrived {
+    pieces: Vec<Rows<u32>>,
+    /// The indices of the vertices whose ids the result spells in another way.
+    respelled: Vec<u32>,
 }
 
 /// Joins the results that a pass's order lists. Every member must call it, from a driver.
@@ -152,11 +161,11 @@ impl Join<'_> {
         wanted: &[usize],
         index: &Index,
         affordable: usize,
-    ) -> Result<(Vec<ResultColumn>, BTreeMap<u32, Vec<Rows<u32>>>), Fault> {
+    ) -> Result<(Vec<ResultColumn>, BTreeMap<u32, Arrived>), Fault> {
         let (nodes, peers) = (self.nodes(), &self.graph.peers);
         let routes = Vec::from_iter(result.routes.iter().skip(peers.rank).step_by(nodes).cloned());
         let empty = Mutex::new(Vec::new());
-        let arrived = Mutex::new(BTreeMap::<u32, Vec<Rows<u32>>>::new());
+        let arrived = Mutex::new(BTreeMap::<u32, Arrived>::new());
         for routes in in_turns(&routes, result.routes.len().div_ceil(nodes), affordable) {
             let mut shards = Vec::new();
             for route in routes {
@@ -181,27 +190,35 @@ impl Join<'_> {
                 let Rows { owners, columns } = Rows::<Key>::take(message)?;
                 let typed = |(column, precision): (Column, _)| ResultColumn { precision, ..column.into() };
                 *empty.lock() = take(&columns, &[]).into_iter().zip(precisions).map(typed).collect();
-                let mut places = Vec::from_iter(
-                    owners.iter().zip(0..).filter_map(|(key, row)| Some((index.find(key)?, row))),
-                );
+                let place_of = |(key, row)| match index.find(key) {
+                    Ok(place) => Some((place, Some(row))),
+                    Err(respelled) => Some((respelled?, None)),
+                };
+                let mut places = Vec::from_iter(owners.iter().zip(0..).filter_map(place_of));
                 places.sort_unstable();
                 for places in places.chunk_by(|(a, _), (b, _)| a.shard == b.shard) {
                     let (owners, rows): (Vec<u32>, Vec<u32>) =
-                        places.iter().map(|&(place, row)| (place.index, row)).unzip();
+                        places.iter().filter_map(|&(place, row)| Some((place.index, row?))).unzip();
                     let rows = Rows { owners, columns: take(&columns, &rows) };
-                    found.lock().push((places[0].0.shard, rows));
+                    let respelled =
+                        places.iter().filter(|(_, row)| row.is_none()).map(|(place, _)| place.index);
+                    found.lock().push((places[0].0.shard, rows, respelled.collect()));
                 }
                 Ok(())
             };
             shuffle(self.rounds, &shards, send, look_up).await?;
             drop(shards);
 
-            let pass_on = |(shard, rows): &(u32, Rows<u32>), outbox: &Outbox| {
-                outbox.send(peers.ranks[*shard as usize] as usize, &rows.put(Frame::new(shard)))
+            let pass_on = |(shard, rows, respelled): &(u32, Rows<u32>, Vec<u32>), outbox: &Outbox| {
+                outbox.send(peers.ranks[*shard as usize] as usize, &rows.put(Frame::new(&(shard, respelled))))
             };
             let keep = |message: &mut FrameReader| {
-                let (shard, rows) = (message.value()?, Rows::take(message)?);
-                arrived.lock().entry(shard).or_default().push(rows);
+                let (shard, respelled): (u32, Vec<u32>) = message.value()?;
+                let rows = Rows::take(message)?;
+                let mut arrived = arrived.lock();
+                let arrived = arrived.entry(shard).or_default();
+                arrived.pieces.push(rows);
+                arrived.respelled.extend(respelled);
                 Ok(())
             };
             shuffle(self.rounds, &found.into_inner(), pass_on, keep).await?;
@@ -238,7 +255,7 @@ fn line_up(
     vertices: usize,
     wanted: &[usize],
     empty: &[ResultColumn],
-    pieces: Vec<Rows<u32>>,
+    Arrived { pieces, respelled }: Arrived,
 ) -> ShardResult {
     let mut rows = vec![None; vertices];
     pieces
@@ -254,7 +271,9 @@ fn line_up(
             Column::concat(empty.column.kind(), &parts).take(rows.iter().copied().filter(Option::is_some));
         columns[at] = ResultColumn { column, ..*empty };
     }
-    ShardResult::new(output, Bitmap::matching(&rows, |row| row.is_some()), columns)
+    let mut result = ShardResult::new(output, Bitmap::matching(&rows, |row| row.is_some()), columns);
+    result.respelled = respelled.into_iter().filter(|&index| rows[index as usize].is_none()).min();
+    result
 }
 
 fn take(columns: &[Column], rows: &[u32]) -> Vec<Column> {

@@ -21,7 +21,7 @@ use tokio::time::Instant;
 pub use self::find::locate;
 use self::find::{Found, Search, find};
 use crate::context::Context;
-use crate::holders;
+use crate::{holders, spellings};
 
 /// How long a path is followed for one request. Each step is a round of its own, and a client waits only so long.
 const PATH_TIME: Duration = Duration::from_secs(2);
@@ -49,18 +49,27 @@ async fn choose(node: &Context, request: &PickRows) -> Result<Vec<Found>, Fault>
             rows.truncate(count);
             Ok(rows)
         }
-        Pick::Ids(ids) => {
-            let rows = find(node, request, Search::Ids(ids.clone())).await?;
-            let in_order: BTreeMap<_, _> = rows.into_iter().map(|row| (row.asked_as, row)).collect();
-            Ok(in_order.into_values().collect())
-        }
+        Pick::Ids(ids) => rows_of(node, request, ids).await,
         Pick::PathTo(end) => follow_parents(node, request, end).await,
     }
 }
 
+/// The rows of those of some `ids` that have one, in their order.
+async fn rows_of(node: &Context, request: &PickRows, ids: &[Id]) -> Result<Vec<Found>, Fault> {
+    let rows = find(node, request, Search::Ids(ids.to_vec())).await?;
+    let in_order: BTreeMap<_, _> = rows.into_iter().map(|row| (row.asked_as, row)).collect();
+    let without_rows =
+        Vec::from_iter((0..ids.len()).filter(|at| !in_order.contains_key(at)).map(|at| &ids[at]));
+    if !without_rows.is_empty() {
+        let snapshot = request.result.snapshot.clone();
+        spellings::refuse_respelled(node, &snapshot, without_rows, &request.routes[..].into()).await?;
+    }
+    Ok(in_order.into_values().collect())
+}
+
 async fn follow_parents(node: &Context, request: &PickRows, end: &Id) -> Result<Vec<Found>, Fault> {
     let deadline = Instant::now() + PATH_TIME;
-    let mut path = find(node, request, Search::Ids(vec![end.clone()])).await?;
+    let mut path = rows_of(node, request, std::slice::from_ref(end)).await?;
     while let Some(parent) = path.last().and_then(|row| row.parent)
         && path.len() < MAX_ROWS
         && Instant::now() < deadline

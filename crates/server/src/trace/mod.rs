@@ -11,6 +11,7 @@ use phantom_api::{
     Service, Trace, TraceRequest, TraceStep,
 };
 use phantom_format::columns::time::{CALENDAR, DAY, format_date, format_timestamp};
+use phantom_format::jobs::restore_integers;
 use serde_json::Value;
 
 use ring::Search;
@@ -67,7 +68,9 @@ fn equal_to(kind: &str, day: i64, time: &str) -> String {
 impl<'a> Tracer<'a> {
     pub fn new(service: &'a dyn Service, user: Option<&'a str>, job: &'a JobStatus) -> Result<Self> {
         let spec = serde_json::from_str(job.spec.as_ref().map_or("{}", |spec| spec.get()));
-        Ok(Self { service, user, job, spec: spec.map_err(|error| ErrorKind::Invalid.because(error))? })
+        let mut spec = spec.map_err(|error| ErrorKind::Invalid.because(error))?;
+        restore_integers(&mut spec);
+        Ok(Self { service, user, job, spec })
     }
 
     /// Goes as far as it can without waiting for a search.
@@ -130,6 +133,7 @@ impl<'a> Tracer<'a> {
             among: Some(vec![from.clone(), to.clone()]),
             edge_where: (!conditions.is_empty()).then(|| conditions.join(" AND ")),
             limit: Some(u64::MAX),
+            means_ends: true,
             ..Default::default()
         };
         let mut rows = self.service.edges(&graph.name, request, self.user).await?;

@@ -1,5 +1,6 @@
 //! The calls on one key of a bucket.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -120,15 +121,29 @@ fn unless_missing<T>(cloud: Cloud, outcome: object_store::Result<T>) -> io::Resu
     }
 }
 
-/// Something that changes whenever an object does: its entity tag, or failing that the second at which it was written.
+/// Something that changes whenever an object does: its entity tag, and unless that is telling, the second at which it was written.
 pub fn version(object: &ObjectMeta) -> String {
-    object.e_tag.clone().unwrap_or_else(|| object.last_modified.timestamp().to_string())
+    let second = object.last_modified.timestamp();
+    match &object.e_tag {
+        Some(tag) if is_telling(tag) => tag.clone(),
+        Some(tag) => format!("{} {second}", tag.trim_matches('"')),
+        None => second.to_string(),
+    }
 }
 
-/// Whether `object` has the [`version`] that was `listed`. Servers differ in where they put quotes around a tag.
+/// Whether a `tag` can be a digest or a serial number of an object that has bytes. A gateway over a file system gives every object the
+/// same one: nothing, zeros, or the digest of no bytes.
+fn is_telling(tag: &str) -> bool {
+    const MD5_OF_NOTHING: &str = "d41d8cd98f00b204e9800998ecf8427e";
+    let digits = BTreeSet::from_iter(tag.chars().filter(char::is_ascii_alphanumeric));
+    digits.len() > 3 && !tag.contains(MD5_OF_NOTHING)
+}
+
+/// Whether `object` has the [`version`] that was `listed`. Servers differ in where they put quotes around a tag, and may leave it out of
+/// a listing.
 fn is_version(object: &ObjectMeta, listed: &str) -> bool {
     version(object).trim_matches('"') == listed.trim_matches('"')
-        || object.last_modified.timestamp().to_string() == listed
+        || object.last_modified.timestamp().to_string() == listed.trim_start()
 }
 
 /// An object that is read only while it has this length, and this [`version`] unless that is empty.

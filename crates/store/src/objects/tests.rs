@@ -170,3 +170,23 @@ fn an_answer_that_is_no_listing_is_an_outage() {
         assert!(outage_after(false, 200, body, 0).is_some(), "{body}");
     }
 }
+
+#[test]
+fn a_tag_that_every_object_may_have_is_no_version() {
+    let version_on = |tag: &str, day: u64| {
+        let last_modified = (SystemTime::UNIX_EPOCH + Duration::from_secs(day * 86_400)).into();
+        version(&ObjectMeta {
+            location: "a".into(),
+            last_modified,
+            size: 3,
+            e_tag: Some(tag.into()),
+            version: None,
+        })
+    };
+    for tag in ["", "\"\"", "\"00000000000000000000000000000000-1\"", "d41d8cd98f00b204e9800998ecf8427e"] {
+        assert_ne!(version_on(tag, 1), version_on(tag, 2), "{tag}");
+    }
+    // Snapshots have stored this form.
+    let digest = "\"900150983cd24fb0d6963f7d28e17f72\"";
+    assert_eq!(version_on(digest, 1), digest);
+}

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use phantom_format::columns::{Field, Kind};
+use phantom_format::uuids;
 use phantom_store::file::File;
 
 use crate::survey::{self, Evidence, Found};
@@ -122,11 +123,8 @@ pub fn refuse_respelled_uuids(id_columns: &[(&File, &Found)]) -> Result<(), Erro
     let Some((first, _)) = id_columns.iter().find(|(_, found)| matches!(found.kind, Evidence::Uuid)) else {
         return Ok(());
     };
-    let is_respelled = |id: &str| {
-        let digits = || id.trim_matches(['{', '}']).bytes().filter(|&byte| byte != b'-');
-        let is_usual = id.len() == 36 && !id.bytes().any(|byte| byte.is_ascii_uppercase());
-        digits().count() == 32 && digits().all(|byte| byte.is_ascii_hexdigit()) && !is_usual
-    };
+    let is_respelled =
+        |id: &str| uuids::usual_spelling(id.as_bytes()).is_some_and(|usual| usual != id.as_bytes());
     id_columns.iter().try_for_each(|(file, found)| match &found.kind {
         Evidence::Sampled(Sample { stray: Some(id), .. }) if is_respelled(id) => Err(Error::at(
             file,

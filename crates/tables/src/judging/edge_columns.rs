@@ -2,10 +2,12 @@
 
 use std::collections::BTreeSet;
 
+use phantom_format::columns::Kind;
+
 use super::findings::Findings;
-use crate::Error;
 use crate::edge_rows::MOST_COLUMNS;
 use crate::survey::by_name;
+use crate::{Error, IdKind, Input, left_out_for_ids};
 
 /// Fails unless the edge `tables` have columns with these `names` that may be kept.
 pub(crate) fn check(names: &[String], tables: &[Findings]) -> Result<(), Error> {
@@ -35,4 +37,21 @@ pub(crate) fn check(names: &[String], tables: &[Findings]) -> Result<(), Error> 
         };
     }
     Ok(())
+}
+
+/// A warning for `src` and for `dst`, if one of the edge `tables` has such a column and that end is read from another.
+pub(crate) fn named_like_ends(input: &Input, tables: &[Findings], id_kind: IdKind) -> Vec<String> {
+    let warning = |(end, name): (usize, &str)| {
+        let table = tables.iter().find(|table| table.ids[end].name != name && table.has(name))?;
+        let ids = table.ids[end].name;
+        // With the ends swapped the column holds ids, whose type this must not change.
+        let kind = if table.ids[1 - end].name == name { id_kind.kind() } else { Kind::Text };
+        Some(format!(
+            "{} `{name}` stands for `{ids:.200}` in answers; rename it to keep it, or pass --type {name}={kind} to let jobs call \
+             `{ids:.200}` so too",
+            left_out_for_ids(name)
+        ))
+    };
+    let ends = ["src", "dst"].into_iter().enumerate();
+    ends.filter(|(_, name)| !input.types.contains_key(*name)).filter_map(warning).collect()
 }

@@ -29,10 +29,13 @@ use self::schema::Properties;
 use crate::checks::Check;
 use crate::edge_rows::EdgeRows;
 use crate::listing::finds;
+use crate::listing::logged::LoggedTable;
 use crate::spec::Shape;
 use crate::split::{Format, Table};
 use crate::survey::Survey;
-use crate::{Checks, ColumnPlaces, Error, Input, Join, Places, Plan, SpecTable, Split, compound};
+use crate::{
+    Checks, ColumnPlaces, Error, Input, Join, Places, Plan, SCHEMA_SUFFIX, SpecTable, Split, compound,
+};
 
 impl Input {
     /// Finds the files, settles their schema, and cuts them into splits. It reads little of a large file.
@@ -68,6 +71,7 @@ impl Input {
         let edge_tables = all.partition_point(|it| it.table.has_edges());
         let (edges, vertices) = all.split_at(edge_tables);
         let (edge_fields, of_edges) = schema::of_edges(self, edges, &id_readings)?;
+        warnings.extend(edge_columns::named_like_ends(self, edges, ids));
         let (fields, of_vertices) = schema::of_vertices(self, vertices, &mut warnings)?;
         for (tables, fields) in [(edges, &edge_fields), (vertices, &fields)] {
             warnings.extend(ambiguities::odd_fields(self, tables.iter().flat_map(Findings::offered), fields));
@@ -169,7 +173,9 @@ fn versions(all: &[Findings]) -> BTreeMap<String, i64> {
     let mut tables = Vec::from_iter(all.iter().flat_map(|it| &it.logs));
     tables.sort_by_key(|table| table.is_at_named_version());
     let mut versions = BTreeMap::new();
-    for (path, version) in tables.into_iter().filter_map(|table| Some((&table.path, table.version()?))) {
+    for LoggedTable { path, table, .. } in tables {
+        let Some(version) = table.version else { continue };
+        versions.extend(table.schema.map(|id| (format!("{path}{SCHEMA_SUFFIX}"), id.into())));
         if *versions.entry(path.clone()).or_insert(version) != version {
             versions.insert(format!("{path}@{version}"), version);
         }

@@ -14,7 +14,7 @@ use super::{ambiguities, edge_columns};
 use crate::spec::{Join, TYPE};
 use crate::survey::{Evidence, Found, by_name, sampled};
 use crate::text::sample::wider;
-use crate::{Error, ID_LEFT_OUT, Input};
+use crate::{Error, Input, left_out_for_ids};
 
 /// What is read from one table's files beside its ids.
 pub struct Properties {
@@ -38,8 +38,9 @@ pub fn of_vertices(
         {
             let ids = table.ids[0].name;
             warnings.push(format!(
-                "{ID_LEFT_OUT} `id` stands for `{ids:.200}` in results; rename it to keep it, or pass --type id=text to let \
-                 filters call `{ids:.200}` so too"
+                "{} `id` stands for `{ids:.200}` in results; rename it to keep it, or pass --type id=text to let \
+                 filters call `{ids:.200}` so too",
+                left_out_for_ids("id")
             ));
         }
         offers.push(fields);

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use phantom_lake::{Log, Storage};
+use phantom_lake::{Log, Storage, Wanted};
 use phantom_store::file::File;
 
 use crate::Error;
@@ -25,13 +25,13 @@ pub struct Mention {
     folder: PathBuf,
     /// The file of metadata or the folder that names an Iceberg table.
     named_by: Option<PathBuf>,
-    version: Option<i64>,
+    wanted: Wanted,
 }
 
 impl Mention {
-    pub fn new(log: Log, path: &str, version: Option<i64>) -> Self {
+    pub fn new(log: Log, path: &str, wanted: Wanted) -> Self {
         let named_by = (log == Log::Iceberg).then(|| identity(path));
-        Self { log, folder: identity(Log::folder_of(path)), named_by, version }
+        Self { log, folder: identity(Log::folder_of(path)), named_by, wanted }
     }
 }
 
@@ -46,7 +46,7 @@ impl LoggedTable {
         let mut storage = Storage::new(files, roots);
         Ok(Self {
             path: path.to_owned(),
-            table: mention.log.read(path, mention.version, &mut storage)?,
+            table: mention.log.read(path, mention.wanted, &mut storage)?,
             mention,
             storage,
         })
@@ -55,7 +55,7 @@ impl LoggedTable {
     /// The same version under a `path`, if that `mention` asks for what this one's did.
     pub fn if_meant_by(&self, path: &str, mention: &Mention) -> Option<Self> {
         let is_meant =
-            self.mention == *mention || (self.path == path && self.mention.version == mention.version);
+            self.mention == *mention || (self.path == path && self.mention.wanted == mention.wanted);
         is_meant.then(|| Self { path: path.to_owned(), ..self.clone() })
     }
 
@@ -69,7 +69,7 @@ impl LoggedTable {
     }
 
     pub fn is_at_named_version(&self) -> bool {
-        self.mention.version.is_some()
+        self.mention.wanted.version.is_some()
     }
 
     pub fn version(&self) -> Option<i64> {

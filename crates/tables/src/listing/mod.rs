@@ -16,7 +16,7 @@ use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 
-use phantom_lake::{Log, split_version};
+use phantom_lake::{Log, Wanted, split_version};
 use phantom_store::file::{CHANGED, File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Walk};
 use rustix::io::Errno;
@@ -28,8 +28,8 @@ use self::logged::{LoggedTable, Mention};
 use self::records::{Folder, RecordedRows};
 use self::unfinished::Drafts;
 pub use self::unfinished::{NAMING_PREFIX, STAGED_PREFIX, TURN_PREFIX};
-use crate::Input;
 use crate::paths::{extension, identity};
+use crate::{Input, SCHEMA_SUFFIX};
 
 /// The extensions of formats that always have a header, even if nothing follows it.
 const NEVER_EMPTY: &str = "parquet parq pqt pq gz gzip bgz bgzf z deflate zip bz2 bzip2 xz lzma zst zstd lz4 lzo snappy sz br orc avro";
@@ -167,7 +167,9 @@ impl Listing<'_> {
         files: Vec<File>,
     ) -> Result<(), Error> {
         lake::refuse_other_logs(path, &files)?;
-        let mention = Mention::new(log, path, version.or(self.pinned.get(path).copied()));
+        let pinned = |key: &str| self.pinned.get(key).copied().filter(|_| version.is_none());
+        let schema = pinned(&format!("{path}{SCHEMA_SUFFIX}")).and_then(|id| id.try_into().ok());
+        let mention = Mention::new(log, path, Wanted { version: version.or(pinned(path)), schema });
         let mut known = self.earlier.iter().flat_map(|listed| &listed.tables).chain(&self.tables);
         let table = match known.find_map(|table| table.if_meant_by(path, &mention)) {
             Some(table) => table,

@@ -5,6 +5,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::time::{Duration, SystemTime};
 
 use phantom_tables::Input;
+use serde_json::json;
 
 use crate::parquet::{ints, write};
 use crate::{Files, assert_refused, rows, rows_of};
@@ -123,4 +124,42 @@ fn a_partition_is_refused_while_the_write_that_added_to_it_is_unfinished() {
     assert_eq!(rows(&partition("t/day=1")).unwrap(), ["1 2"]);
     assert_refused(&partition("t/day=2"), "still writing");
     assert_refused(&partition("t/day=2/h=0/"), "still writing");
+}
+
+/// The metadata of an Iceberg table whose one snapshot has no files, and to which so many columns have been `added` since.
+fn iceberg_metadata(table: &str, added: usize) -> String {
+    let schema = |count: usize| {
+        let names = ["id", "age", "risk", "score"][..count + 2].iter().zip(1..);
+        let fields =
+            names.map(|(name, id)| json!({"id": id, "name": name, "required": false, "type": "long"}));
+        json!({"type": "struct", "schema-id": count, "fields": Vec::from_iter(fields)})
+    };
+    let snapshot = json!({"snapshot-id": 7, "sequence-number": 1, "timestamp-ms": 1, "schema-id": 0,
+        "summary": {"operation": "append"}, "manifest-list": format!("{table}/metadata/snap-7.avro")});
+    json!({"format-version": 2, "table-uuid": "0b5e6c1a-52f3-4c7e-9d1b-7a0c3e8f2d64", "location": table,
+        "last-sequence-number": 1, "last-updated-ms": 1, "last-column-id": added + 2,
+        "schemas": Vec::from_iter((0..=added).map(schema)), "current-schema-id": added,
+        "partition-specs": [{"spec-id": 0, "fields": []}], "default-spec-id": 0, "last-partition-id": 999,
+        "sort-orders": [{"order-id": 0, "fields": []}], "default-sort-order-id": 0,
+        "snapshots": [snapshot], "current-snapshot-id": 7})
+    .to_string()
+}
+
+#[test]
+fn a_pinned_iceberg_table_keeps_the_schema_with_which_it_was_planned() {
+    // Avro's header: its schema, of 41 bytes, and a marker of 16.
+    let no_manifests = b"Obj\x01\x02\x16avro.schema\x52{\"type\":\"record\",\"name\":\"ml\",\"fields\":[]}\x000123456789abcdef";
+    for added in [0, 1] {
+        let files = Files::new(&[("e", b"1,2"), ("v/metadata/snap-7.avro", no_manifests)]);
+        let commit = |added: usize| {
+            let path = files.path(&format!("v/metadata/v{}.metadata.json", added + 1));
+            fs::write(path, iceberg_metadata(&files.path("v"), added)).unwrap();
+        };
+        commit(added);
+        let planned = files.input().plan().unwrap();
+        assert_eq!(planned.fields.len(), 1 + added);
+        commit(added + 1);
+        let again = Input { pinned: planned.versions.clone(), ..files.input() }.plan().unwrap();
+        assert_eq!((again.fields, again.versions), (planned.fields, planned.versions));
+    }
 }
