@@ -194,6 +194,9 @@ ON_REQUEST = {
     "long_loads": [
         Fault(loads.crash_loop_under_long_load, LINGERS | Trait.ALONE),
     ],
+    "waiting_loads": [
+        Fault(loads.pause_while_batch_joins_load, Trait.NEEDS_WHOLE_CLUSTER | ALONE, Scope.LINK),
+    ],
     "dead_drains": [
         Fault(changes.die_while_drained, LINGERS | Trait.ALONE),
     ],

@@ -4,6 +4,7 @@ import itertools
 import math
 import time
 from collections import defaultdict
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from random import Random
@@ -21,6 +22,9 @@ from .fault import Target, again_and_again
 from .power import look_for_survivors, powered_off
 
 LINK_MBIT = 60
+TRICKLE_MBIT = 4
+LOADING_SECONDS = 30
+"""A load that has run for so long waits out a pause of two failure timeouts."""
 SPILLING_EDGES = "1e8"
 """Nodes of 128 MiB spill these before they store anything."""
 LASTING_EDGES = "3e8"
@@ -57,6 +61,32 @@ def stutter_during_load(target: Target):
 
 def stutter_in_turn_during_load(target: Target):
     return _stutter(target, target.cluster.machines)
+
+
+@contextmanager
+def pause_while_batch_joins_load(target: Target) -> Iterator[None]:
+    """A batch begins while a long load waits for a paused machine.
+
+    Every part of its first result is looked for at once, since repair would soon make up for a missing copy.
+    """
+    workload = target.workload
+    graph = workload.new_name("g")
+    job = {"algorithm": "pagerank", "iterations": 5, "user": graph}
+    batch = workload.draft(graph, [job], ["--await-load", "1m"])
+    with ThreadPoolExecutor(1) as pool:
+        with network.throttled(target.other.name, TRICKLE_MBIT):
+            loading = pool.submit(workload.load, graph, workload.dataset("padded"), "partial")
+            time.sleep(LOADING_SECONDS)
+            with processes.paused(target.machine.nodes):
+                time.sleep(1.3 * FAILURE_TIMEOUT)
+                workload.submit(batch)
+                time.sleep(0.7 * FAILURE_TIMEOUT)
+        loading.result()
+    for done in workload.submit(batch, wait=True):
+        workload.copies.find_every_part(done, without=[])
+    yield
+    workload.submit(batch, download=True)
+    workload.client.run("rm", "--graph", graph, graph=graph)
 
 
 @contextmanager

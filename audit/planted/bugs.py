@@ -87,6 +87,30 @@ ACKNOWLEDGE_EARLY = [
     ),
 ]
 
+# The leader credits the replicas that it has planned, whatever they have synced.
+TRUST_THE_PLAN = [
+    Edit("crates/coordinator", "pub struct Durable(", "$0 pub "),
+    Edit(
+        "crates/coordinator",
+        "$attempt.synced.durable(&$objects, &self.members)",
+        "Some(Durable($objects.iter().map(|it| (it.0, $attempt.replicas.clone())).collect()))",
+    ),
+]
+
+# A pass beside a load is given the load's replicas, and its routes leave out those that are silent.
+SHORTEN_ROUTES = [
+    Edit(
+        "crates/coordinator",
+        "Arc::new(placement::replicas($holders, $members.storing_ring(), $copies));",
+        "$holders.clone();",
+    ),
+    Edit(
+        "crates/coordinator",
+        "ReplicaSet::new($ADDRESSES, $members.copies());",
+        "ReplicaSet::new($ADDRESSES, 1);",
+    ),
+]
+
 # A leader writes to etcd without comparing the head, and nodes accept writes of any epoch.
 REMOVE_FENCES = [
     Edit(
@@ -174,9 +198,16 @@ BUGS = [
     ),
     Bug(
         "early-acknowledgement",
-        ACKNOWLEDGE_EARLY,
+        [*ACKNOWLEDGE_EARLY, *TRUST_THE_PLAN],
         "--kinds machines --faults 5",
         "done means on two machines",
+    ),
+    Bug(
+        "planned-copies",
+        [*SHORTEN_ROUTES, *TRUST_THE_PLAN],
+        "--kinds waiting_loads --faults 2 --memory-mib 8192",
+        "done means on two machines",
+        "16 --silences",
     ),
     Bug("no-fencing", REMOVE_FENCES, "--kinds machines --faults 20", "what was accepted stays until removed"),
     Bug(
@@ -187,7 +218,7 @@ BUGS = [
     ),
     Bug(
         "reroute-stores-nothing",
-        [SKIP_STORING_AGAIN],
+        [SKIP_STORING_AGAIN, *TRUST_THE_PLAN],
         "--kinds lose_power_under_groups --faults 2",
         "what is acknowledged survives a power loss",
     ),

@@ -104,6 +104,11 @@ impl JobLine {
         columns.clone()
     }
 
+    /// The same line, with columns that are known.
+    pub fn with_columns(&self, columns: Arc<[String]>) -> Self {
+        Self { columns: Arc::new(Some(columns).into()), ..self.clone() }
+    }
+
     /// Reads the line as a job. This takes time in proportion to its length, but does not parse its filter.
     pub fn parse(&self) -> Result<Job, String> {
         parse_job(&serde_json::from_str(self.json()).map_err(|error| error.to_string())?)

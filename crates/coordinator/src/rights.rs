@@ -15,6 +15,7 @@ use serde_json::value::RawValue;
 
 use crate::ids::Name;
 use crate::job_line::JobLine;
+use crate::queries::interrupted;
 use crate::tables::records::{JobRecord, SnapshotRecord};
 use crate::view::View;
 
@@ -137,7 +138,17 @@ pub fn matches(pattern: &glob::Pattern, snapshot: &SnapshotRecord) -> bool {
 pub fn to_name(view: View, user: Option<&str>, name: Name) -> Result<Rights> {
     match view.loads.named(name) {
         Some(_) => to_load(view, user, name).ok_or_else(|| no_snapshot(name.text)),
-        None => named(view, user, name).map(|(_, rights)| rights),
+        None => named(view, user, name).map(|(_, rights)| rights).map_err(|refusal| {
+            let is_awaited = interrupted::resumable(view).any(|load| load.full_name() == name);
+            match is_awaited && to_load(view, user, name).is_some() {
+                // Its columns are known again once it goes on, and the client repeats its request until then.
+                true => ErrorKind::Unavailable.because(format!(
+                    "the leader has changed, and the load of {} has yet to go on; try again",
+                    name.text
+                )),
+                false => refusal,
+            }
+        }),
     }
 }
 

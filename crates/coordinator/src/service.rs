@@ -192,7 +192,7 @@ impl Coordinator {
 
     /// The names of a job's columns beside `id`. There are none for a job that is unknown or wrong.
     async fn columns_of(&self, id: JobId) -> Result<Arc<[String]>> {
-        let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line.clone()));
+        let line = self.leadership()?.peek(|view| view.tables.jobs.job(id).map(|job| job.line_of_result()));
         let algorithms = self.algorithms;
         let columns = self.workers.blocking(move || line.ok()?.columns(algorithms)).await;
         Ok(columns.unwrap_or_default())

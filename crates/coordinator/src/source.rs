@@ -22,11 +22,13 @@ pub struct Request {
     pub load: api::LoadRequest,
     pub fingerprint: Fingerprint,
     pub ticket: Option<Ticket>,
+    /// Whether the leader asks, in the place of a client that is gone.
+    pub is_resumed: bool,
 }
 
 impl Request {
     pub fn new(load: api::LoadRequest) -> Self {
-        Self { fingerprint: Fingerprint::of(&load), load, ticket: None }
+        Self { fingerprint: Fingerprint::of(&load), load, ticket: None, is_resumed: false }
     }
 }
 

@@ -131,7 +131,7 @@ fn add_results(
                     properties: Vec::new(),
                     results: Vec::new(),
                 });
-                reading.results.push((job.id, job.line.clone(), output));
+                reading.results.push((job.id, job.line_of_result(), output));
             }
         }
     }

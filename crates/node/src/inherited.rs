@@ -1,7 +1,7 @@
 //! What a load has of earlier attempts and snapshots. Its replicas make sure of their copies before the load ends.
 
 use phantom_protocol::{Fault, Load};
-use phantom_storage::Want;
+use phantom_storage::{Holding, Synced, Want};
 
 use crate::run::Run;
 
@@ -21,7 +21,7 @@ pub async fn check(run: &Run, order: &Load) -> Result<(), Fault> {
     complete(run, &order.copies).await
 }
 
-/// Fetches whatever this node lacks of these `copies`.
+/// Fetches whatever this node lacks of these `copies`, and tells the leader that it has them.
 pub async fn complete(run: &Run, copies: &[Want]) -> Result<(), Fault> {
     let store = &run.node.store;
     let mut lacking = Vec::new();
@@ -33,5 +33,9 @@ pub async fn complete(run: &Run, copies: &[Want]) -> Result<(), Fault> {
     for wants in lacking.chunks(COPIES_AT_ONCE) {
         run.repair(wants).await?;
     }
+    let mut synced = Synced::default();
+    let holdings = copies.iter().map(|&Want { object, shard, pieces, .. }| Holding { object, shard, pieces });
+    synced.add(run.node.config.address.clone(), holdings);
+    run.report_synced(synced);
     Ok(())
 }

@@ -11,9 +11,9 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::try_join_all;
-use futures::{FutureExt, TryFutureExt};
 use phantom_format::graph::Piece;
 use phantom_ingest::{Error, Saved, Source, StoredProperties, Summary, VertexTable};
 use phantom_layout::Mirroring;
@@ -261,7 +261,7 @@ impl Attempt<'_> {
             {
                 writer.send(shard, piece, bytes).await?;
             }
-            futures::try_join!(ids_stored, writer.topology.finish().err_into())?;
+            futures::try_join!(ids_stored, run.finish(&writer.topology))?;
             debug!("the topology is stored");
             let _ = stored.send(summary.clone());
             Ok::<_, Fault>(())
@@ -312,7 +312,7 @@ impl Attempt<'_> {
         let stored =
             table.store(|| run.exchange(&order.peers, Channel::Properties)).await.map_err(fault_of)?;
         if stored.is_some() {
-            futures::try_join!(writer.splits.finish(), writer.properties.finish().err_into())?;
+            futures::try_join!(writer.splits.finish(), run.finish(&writer.properties))?;
             debug!("the properties are stored");
             self.has_stored_properties.store(true, Relaxed);
             run.report(Event::ColumnsStored);
@@ -345,8 +345,11 @@ fn has_room_for_both_tables(order: &Load) -> bool {
 
 /// The member that has a shard's other replica, and so is on another machine.
 fn backup_rank(peers: &Peers, route: &Route) -> Option<usize> {
-    let mut ranks =
-        route.replicas.iter().filter_map(|replica| peers.members.iter().position(|member| member == replica));
+    let mut ranks = route
+        .replicas
+        .as_ref()?
+        .iter()
+        .filter_map(|replica| peers.members.iter().position(|member| member == replica));
     ranks.find(|&rank| rank != peers.rank)
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, Route, RouteVersion};
+use phantom_storage::Synced;
 use phantom_transport::Address;
 use tokio::sync::Notify;
 use tokio::time::sleep;
@@ -37,6 +38,16 @@ impl LatestRoutes {
     pub fn replace(&self, version: RouteVersion, routes: Routes) {
         *self.0.latest.lock() = (version, routes);
         self.0.replacement.notify_waiters();
+    }
+
+    /// As [`attempt`](Self::attempt), for work that stores. It tells the leader what that has synced.
+    pub async fn store<T, F>(&self, run: &Run, work: impl Fn(Routes) -> F) -> Result<(T, RouteVersion), Fault>
+    where
+        F: Future<Output = Result<(T, Synced), Fault>>,
+    {
+        let ((value, synced), version) = self.attempt(run, work).await?;
+        run.report(Event::Synced(synced, version));
+        Ok((value, version))
     }
 
     /// Does `work` with the latest routes, and begins it again whenever they change before it has ended. If a node
@@ -162,7 +173,7 @@ mod tests {
     }
 
     fn from(source: u16) -> Routes {
-        [Route { shard: 0, sources: vec![Address::new("holder", source)], replicas: Vec::new() }].into()
+        [Route { shard: 0, sources: vec![Address::new("holder", source)], replicas: None }].into()
     }
 
     /// A read takes so long by the routes of each version. Each try sees them replaced, by those from the `next` source.

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use phantom_protocol::{Event, Fault, Peers, Report, Route, RunId};
-use phantom_storage::{Object, Upload, Want};
+use phantom_protocol::{Event, Fault, Peers, Report, Route, RouteVersion, RunId};
+use phantom_storage::{Object, Synced, Upload, Want};
 use phantom_transport::{Epoch, Exchange};
 use tokio::sync::watch;
 use tracing::warn;
@@ -60,6 +60,17 @@ impl Run {
         self.node.replicas.upload(self.epoch.0)
     }
 
+    /// Tells the leader of copies that were stored by a load or a sum, whose routes never change.
+    pub fn report_synced(&self, synced: Synced) {
+        self.report(Event::Synced(synced, RouteVersion::default()));
+    }
+
+    /// Waits until all of such an upload is fsynced, and tells the leader where.
+    pub async fn finish(&self, upload: &Upload) -> Result<(), Fault> {
+        self.report_synced(upload.finish().await?);
+        Ok(())
+    }
+
     /// Makes this node's copies of these shards whole.
     pub async fn repair(&self, wants: &[Want]) -> Result<(), Fault> {
         Ok(self.node.replicas.repair(self.epoch.0, wants).await?)
@@ -85,12 +96,12 @@ impl Run {
     }
 
     /// Stores each object's part for each routed shard, and returns once all are fsynced at all their replicas.
-    pub async fn store(&self, objects: &[(Object, Vec<Bytes>)], routes: Routes) -> Result<(), Fault> {
+    pub async fn store(&self, objects: &[(Object, Vec<Bytes>)], routes: Routes) -> Result<Synced, Fault> {
         let upload = self.upload();
         for (object, parts) in objects {
             assert_eq!(parts.len(), routes.len(), "there is a part for each routed shard");
             for (part, route) in parts.iter().zip(routes.iter()) {
-                upload.add(object.blob(route.shard, 0), part.clone(), &route.replicas).await?;
+                upload.add(object.blob(route.shard, 0), part.clone(), route.replicas()?).await?;
             }
         }
         Ok(upload.finish().await?)

@@ -2,12 +2,11 @@
 //! then keeps it, whatever becomes of the attempt.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::collections::btree_map::Entry;
 
 use bytes::Bytes;
-use phantom_protocol::{Event, Fault, Load, StoredSplit};
-use phantom_storage::{Failure, Upload};
-use phantom_transport::Address;
+use phantom_protocol::{Event, Fault, Load, Route, StoredSplit};
+use phantom_storage::{Failure, ReplicaSet, Upload};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 
@@ -20,8 +19,8 @@ pub struct SplitWriter {
     run: Run,
     /// All splits share its window.
     upload: Upload,
-    /// The replicas of the node's shards. Splits go to those in turn, so no further pair of machines comes to share data.
-    replicas: Vec<Arc<[Address]>>,
+    /// Those of the node's shards. Splits go to their replicas in turn, so no further pair of machines comes to share data.
+    routes: Vec<Route>,
     state: Mutex<State>,
 }
 
@@ -35,25 +34,27 @@ struct State {
 struct OpenSplit {
     stored: StoredSplit,
     upload: Upload,
-    replicas: Arc<[Address]>,
+    replicas: ReplicaSet,
 }
 
 impl SplitWriter {
     pub fn new(run: &Run, order: &Load, upload: Upload) -> Self {
-        let replicas = order.routes.iter().map(|route| route.replicas[..].into()).collect();
-        Self { run: run.clone(), upload, replicas, state: Mutex::default() }
+        Self { run: run.clone(), upload, routes: order.routes.clone(), state: Mutex::default() }
     }
 
     pub async fn add(&self, split: usize, piece: u64, bytes: Bytes) -> Result<(), Fault> {
         let State { open, begun, .. } = &mut *self.state.lock().await;
-        let OpenSplit { stored, upload, replicas } = open.entry(split).or_insert_with(|| {
-            *begun += 1;
-            OpenSplit {
-                stored: StoredSplit::empty(self.run.id, split as u32),
-                upload: self.upload.another(),
-                replicas: self.replicas[*begun % self.replicas.len()].clone(),
+        let OpenSplit { stored, upload, replicas } = match open.entry(split) {
+            Entry::Occupied(open) => open.into_mut(),
+            Entry::Vacant(vacant) => {
+                *begun += 1;
+                vacant.insert(OpenSplit {
+                    stored: StoredSplit::empty(self.run.id, split as u32),
+                    upload: self.upload.another(),
+                    replicas: self.routes[*begun % self.routes.len()].replicas()?.clone(),
+                })
             }
-        });
+        };
         stored.pieces += 1;
         stored.bytes += bytes.len() as u64;
         Ok(upload.add(stored.blob(piece), bytes, replicas).await?)
@@ -62,11 +63,12 @@ impl SplitWriter {
     /// Begins to sync a split, all of whose pieces have been added.
     pub async fn end(&self, split: usize) -> Result<(), Fault> {
         let mut state = self.state.lock().await;
-        let OpenSplit { stored, upload, replicas } = state.open.remove(&split).expect("a split has a piece");
+        let OpenSplit { stored, upload, .. } = state.open.remove(&split).expect("a split has a piece");
         let run = self.run.clone();
         state.syncing.spawn(async move {
-            upload.finish().await?;
-            run.report(Event::SplitStored(stored, replicas.to_vec()));
+            let synced = upload.finish().await?;
+            let holders = synced.by_node().iter().map(|(node, _)| node.clone()).collect();
+            run.report(Event::SplitStored(stored, holders));
             Ok(())
         });
         state.await_syncs(MOST_SYNCING).await

@@ -15,9 +15,9 @@ pub async fn run(run: &Run, order: Sum) -> Result<Event, Fault> {
     for route in &order.routes {
         let _turn = run.node.summing.lock().await;
         let sum = add_up(run, &order.terms, route).await?.into_part().encode();
-        upload.add(run.id.output(0).blob(route.shard, 0), sum.into(), &route.replicas).await?;
+        upload.add(run.id.output(0).blob(route.shard, 0), sum.into(), route.replicas()?).await?;
     }
-    upload.finish().await?;
+    run.finish(&upload).await?;
     Ok(Event::Summed)
 }
 

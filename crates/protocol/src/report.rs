@@ -10,7 +10,7 @@ use phantom_format::jobs::Id;
 use phantom_format::pass::PassReport;
 use phantom_ingest::Summary;
 use phantom_layout::Census;
-use phantom_storage::{Error, Failure, Object, Stock};
+use phantom_storage::{Error, Failure, Object, Stock, Synced};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
 
@@ -244,6 +244,8 @@ pub enum Event {
     SplitStored(crate::StoredSplit, Vec<Address>),
     /// From now on a pass takes no more than so many bytes on any member, and all have freed the rest. Only rank 0 says.
     Needs(u64),
+    /// Some replicas have synced more of what the node stores. It comes before the event that lets that be committed.
+    Synced(Synced, RouteVersion),
 }
 
 /// A mount or a bucket that has left a call unanswered.

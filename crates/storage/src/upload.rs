@@ -10,13 +10,14 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use phantom_transport::Address;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet};
 
 use crate::service::Put;
-use crate::{BlobId, Failure, Replicas};
+use crate::{BlobId, Failure, Holding, ReplicaSet, Replicas, Synced};
 
 /// Small blobs travel together until they add up to this.
 const BATCH_BYTES: usize = 1 << 20;
@@ -95,8 +96,8 @@ impl Upload {
 
     /// Sends a blob to each of `holders`, waiting only while too much is on its way. Fails once any
     /// earlier blob has. It can be called concurrently.
-    pub async fn add(&self, id: BlobId, blob: Bytes, holders: &[Address]) -> Result<(), Failure> {
-        for node in holders {
+    pub async fn add(&self, id: BlobId, blob: Bytes, holders: &ReplicaSet) -> Result<(), Failure> {
+        for node in holders.iter() {
             let Some(batch) = self.state.lock().queue(node, id, blob.clone())? else { continue };
             let window_bytes = self.window_bytes.load(Relaxed);
             let charged = batch.bytes.clamp(window_bytes / MOST_BATCHES, window_bytes);
@@ -110,8 +111,8 @@ impl Upload {
         Ok(())
     }
 
-    /// Succeeds once every blob that was added is fsynced on every one of its holders.
-    pub async fn finish(&self) -> Result<(), Failure> {
+    /// Succeeds once every blob that was added is fsynced on every one of its holders, and says what each has synced.
+    pub async fn finish(&self) -> Result<Synced, Failure> {
         self.state.lock().failure.clone().map_or(Ok(()), Err)?;
         let mut in_flight = std::mem::take(&mut self.state.lock().in_flight);
         while let Some(outcome) = in_flight.join_next().await {
@@ -121,17 +122,27 @@ impl Upload {
             self.sync(node.clone(), std::mem::take(&mut holder.unsent), holder.all.len())
         };
         let puts: Vec<_> = self.state.lock().holders.iter_mut().map(last_puts).collect();
-        try_join_all(puts).await?;
-        Ok(())
+        let mut synced = Synced::default();
+        try_join_all(puts).await?.into_iter().for_each(|(node, holdings)| synced.add(node, holdings));
+        Ok(synced)
     }
 
-    /// Writes the last batch of a node, and then syncs the first `count` blobs that were added for it.
-    async fn sync(&self, node: Address, mut unsent: Batch, count: usize) -> Result<(), Failure> {
+    /// Writes the last batch of a node, and then syncs the first `count` blobs that were added for it. Returns those.
+    async fn sync(
+        &self,
+        node: Address,
+        mut unsent: Batch,
+        count: usize,
+    ) -> Result<(Address, Vec<Holding>), Failure> {
         for first in (0..count).step_by(MOST_SYNCED) {
             let some = self.state.lock().holders[&node].all[first..count.min(first + MOST_SYNCED)].to_vec();
             self.put(node.clone(), std::mem::take(&mut unsent), some).await?;
         }
-        Ok(())
+        let state = self.state.lock();
+        let shards =
+            state.holders[&node].all[..count].iter().map(|id| (id.object, id.shard)).dedup_with_count();
+        let holding = |(pieces, (object, shard))| Holding { object, shard, pieces: pieces as u32 };
+        Ok((node, shards.map(holding).collect()))
     }
 
     /// The request that writes `batch` on a node and then syncs the blobs in `sync`.

@@ -12,6 +12,7 @@ use phantom_api::{self as api, Blob, Blobs, Command, Doubt, ErrorKind, Service, 
 use phantom_coordinator::Coordinator;
 use rand::Rng;
 
+use crate::commits::CommitWatch;
 use crate::faults::Adversary;
 use crate::network::HostId;
 use crate::world::{Role, World};
@@ -26,11 +27,17 @@ pub struct Client {
     pub adversary: Box<dyn Adversary>,
     /// The coordinator to try first.
     pub preferred: HostId,
+    commits: Option<CommitWatch>,
 }
 
 impl Client {
     pub fn new(world: World, adversary: impl Adversary + 'static) -> Self {
-        Self { preferred: world.coordinators().start, world, adversary: Box::new(adversary) }
+        Self { preferred: world.coordinators().start, world, adversary: Box::new(adversary), commits: None }
+    }
+
+    /// Has each commit from now on [compared with the disks](crate::commits).
+    pub fn watching_commits(self) -> Self {
+        Self { commits: Some(CommitWatch::default()), ..self }
     }
 
     /// Lets this much simulated time pass.
@@ -149,6 +156,7 @@ impl Client {
 
     fn step(&mut self) -> Result<()> {
         self.world.step()?;
+        self.commits.iter_mut().try_for_each(|commits| commits.check(&mut self.world))?;
         self.adversary.act(&mut self.world);
         ensure!(self.world.now() < TIME_LIMIT, "the cluster is stuck");
         Ok(())

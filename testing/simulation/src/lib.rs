@@ -6,7 +6,7 @@
 //! - The `world` holds every process, each a `host`, and advances their clocks in turn. Some seeds first give it an `age`.
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks. A `ledger` checks
-//!   the answers about single accounts.
+//!   the answers about single accounts, and `commits` checks the disks as each write reaches the catalogue.
 //! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `segments`, `sickness`, `silences`, `slowness`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
@@ -22,6 +22,7 @@ mod age;
 mod away;
 mod choice;
 mod client;
+mod commits;
 mod copies;
 mod cramped;
 mod embedded;
@@ -104,7 +105,7 @@ pub use sickness::{
     jobs_while_too_few_disks_can_store, one_disk_sickens, repair_while_most_disks_hang,
     tables_rot_on_a_read_only_disk,
 };
-pub use silences::{Cost, Silence, UNSAVED, cost_of_silence};
+pub use silences::{Cost, Silence, UNSAVED, cost_of_silence, silence_beside_early_jobs};
 pub use slowness::{Ailment, slow_nodes_during};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;

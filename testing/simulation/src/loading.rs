@@ -70,7 +70,8 @@ fn night(seed: u64, limited: Limited, healthy_load_time: Option<Duration>) -> Re
     let moment = random.random_range(0.0..1.0f64).powf(pick(random, [1.0, 0.2]));
     let crash_at = Rc::new(Cell::new(None));
     let adversary = CrashOnce { host, crash_at: crash_at.clone(), outage, back_at: None };
-    let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)).aged(seed)?, adversary);
+    let mut client =
+        Client::new(World::new(shape, SmallRng::from_rng(random)).aged(seed)?, adversary).watching_commits();
     client.wait(Duration::from_secs(15))?;
     match limited {
         Limited::Links => {
@@ -125,7 +126,7 @@ pub fn bytes_of_a_load(seed: u64, lost_after: u64) -> Result<u64> {
     workload.end(0).map(|_| bytes)
 }
 
-fn batch() -> Result<Vec<Job>> {
+pub fn batch() -> Result<Vec<Job>> {
     let jobs = [
         json!({"name": "risky", "algorithm": "cc", "where": "risk > 0.3"}),
         json!({"name": "cores", "algorithm": "kcore"}),

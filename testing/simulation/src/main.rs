@@ -71,6 +71,9 @@ struct Args {
     /// Submits a batch while its snapshot loads, and cuts the power of one host before the load has ended.
     #[arg(long)]
     loading: bool,
+    /// Submits a batch late in a long load, while that waits for nodes that are paused or cut off.
+    #[arg(long)]
+    silences: bool,
     /// Runs on about 30 machines, of which one is a spare.
     #[arg(long)]
     spares: bool,
@@ -121,6 +124,7 @@ fn main() -> ExitCode {
         sick,
         cramped,
         loading,
+        silences,
         spares,
         nights,
         segments,
@@ -155,6 +159,7 @@ fn main() -> ExitCode {
         _ if spares => spare_storm,
         _ if segments => segment_storm,
         _ if loading => crash_during_load,
+        _ if silences => phantom_simulation::silence_beside_early_jobs,
         (true, _) => sparse_storm,
         (_, true) => grouped_storm,
         _ => storm,

@@ -169,7 +169,7 @@ pub fn check_snapshots(world: &World) -> Result<()> {
     })
 }
 
-fn check_spread(
+pub fn check_spread(
     world: &World,
     id: BlobId,
     holders: impl Iterator<Item = HostId>,

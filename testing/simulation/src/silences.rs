@@ -1,6 +1,7 @@
-//! A scenario in which one node falls silent in the middle of work that has gone on unsaved for minutes.
+//! Scenarios in which a node falls silent in the middle of work that has gone on unsaved for minutes.
 
 use std::cell::Cell;
+use std::num::NonZeroU32;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -9,12 +10,17 @@ use phantom_api::{ProcessState, Service};
 use phantom_coordinator::Coordinator;
 use phantom_generate::{Model, Spec};
 use rand::rngs::SmallRng;
+use rand::seq::index::sample;
 use rand::{Rng, SeedableRng};
 use serde_json::json;
 
+use crate::Tally;
+use crate::choice::pick;
 use crate::client::Client;
 use crate::faults::Adversary;
+use crate::loading::batch;
 use crate::network::HostId;
+use crate::scenario::final_tally;
 use crate::workload::Workload;
 use crate::world::{Shape, World};
 
@@ -22,6 +28,9 @@ use crate::world::{Shape, World};
 pub const UNSAVED: Duration = Duration::from_secs(90);
 /// By then a silent node must show as down.
 const DOWN_WITHIN: Duration = Duration::from_secs(30);
+
+/// In bytes a second.
+const SLOW_CONNECTION: f64 = 1e4;
 
 /// How a node is silent.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -53,7 +62,8 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     // With such round trips a small graph takes minutes.
     let shape = Shape::plain(nodes, if is_in_load { 800 } else { 240 });
     let begins_at = Rc::new(Cell::new(None));
-    let adversary = Silencer { silence, node, begins_at: begins_at.clone(), lasting, is_silent: false };
+    let adversary =
+        Silencer { silence, nodes: vec![node], begins_at: begins_at.clone(), lasting, is_silent: false };
     let iterations = if is_in_load { 3 } else { 450 };
     let job =
         [serde_json::from_value(json!({"name": "job", "algorithm": "pagerank", "iterations": iterations}))?];
@@ -97,9 +107,53 @@ pub fn cost_of_silence(silence: Silence, lasting: Duration, is_in_load: bool, se
     Ok(Cost { restarts, taken })
 }
 
+/// Submits a batch to a long load while that waits for one or two silent nodes. Each commit is compared with the disks.
+pub fn silence_beside_early_jobs(seed: u64) -> Result<Tally> {
+    const LOADING_BEFORE: Duration = Duration::from_secs(45);
+    let random = &mut SmallRng::seed_from_u64(seed);
+    let count = random.random_range(4..=6);
+    let mut nodes = sample(random, count, 2).into_vec();
+    nodes.truncate(pick(random, [1, 1, 2]));
+    let silence =
+        pick(random, [Silence::Paused, Silence::Paused, Silence::CutFromPeers, Silence::CutFromAll]);
+    let lasting = Duration::from_secs(if silence == Silence::CutFromPeers { 25 } else { 14 });
+    let begins_at = Rc::new(Cell::new(None));
+    let adversary = Silencer { silence, nodes, begins_at: begins_at.clone(), lasting, is_silent: false };
+    let shape = Shape { is_restless: random.random_ratio(1, 3), ..Shape::plain(count, 1) };
+    let mut client = Client::new(World::new(shape, SmallRng::from_rng(random)), adversary).watching_commits();
+    client.wait(Duration::from_secs(15))?;
+    // The topology overtakes the wide vertex table, which takes over a minute.
+    client.world.network.lock().connection_bandwidth = Some(SLOW_CONNECTION);
+
+    let jobs = batch()?;
+    let spec = Spec {
+        seed,
+        vertices: Some(500 * count as u64),
+        pad_bytes: 4000,
+        ..Spec::new(Model::Payments, 3000)
+    };
+    let mut workload = Workload::new(client, spec, "partial", &jobs)?;
+    workload.is_loaded(Duration::ZERO)?;
+    let first_epoch = workload.epoch()?;
+    let silent_from = workload.client.world.now() + LOADING_BEFORE;
+    begins_at.set(Some(silent_from));
+    workload.client.wait(LOADING_BEFORE + lasting - Duration::from_secs(4))?;
+    workload.run(&jobs, pick(random, [None, Some(1)]), true, false, NonZeroU32::new(pick(random, [0, 2])))?;
+
+    let began_in_silence = workload.started_early_at.is_some_and(|at| at < silent_from + lasting);
+    let has_waited = workload.epoch()? == first_epoch;
+    let tally = &mut workload.client.world.tally;
+    tally.add(
+        "batches that began while their load waited for a node",
+        (began_in_silence && has_waited).into(),
+    );
+    begins_at.set(None);
+    Ok(final_tally(workload.end(0)?))
+}
+
 struct Silencer {
     silence: Silence,
-    node: HostId,
+    nodes: Vec<HostId>,
     begins_at: Rc<Cell<Option<Duration>>>,
     lasting: Duration,
     is_silent: bool,
@@ -112,18 +166,26 @@ impl Adversary for Silencer {
         if std::mem::replace(&mut self.is_silent, is_silent) == is_silent {
             return;
         }
-        let others = match self.silence {
-            Silence::Paused => {
-                let host = &mut world.processes[self.node].as_mut().expect("it runs").host;
-                return if is_silent { host.pause() } else { host.resume() };
-            }
-            Silence::CutFromPeers => Vec::from_iter(0..world.shape.nodes),
-            Silence::CutFromOne => vec![(self.node + 1) % world.shape.nodes],
-            Silence::CutFromAll => world.hosts().collect(),
-        };
-        let others = others.into_iter().filter(|&other| is_silent && other != self.node);
-        world.network.lock().cuts =
-            others.flat_map(|other| [(self.node, other), (other, self.node)]).collect();
+        let mut cuts = Vec::new();
+        for &node in &self.nodes {
+            let others = match self.silence {
+                Silence::Paused => {
+                    let host = &mut world.processes[node].as_mut().expect("it runs").host;
+                    if is_silent {
+                        host.pause()
+                    } else {
+                        host.resume()
+                    }
+                    continue;
+                }
+                Silence::CutFromPeers => Vec::from_iter(0..world.shape.nodes),
+                Silence::CutFromOne => vec![(node + 1) % world.shape.nodes],
+                Silence::CutFromAll => world.hosts().collect(),
+            };
+            let others = others.into_iter().filter(|&other| is_silent && other != node);
+            cuts.extend(others.flat_map(|other| [(node, other), (other, node)]));
+        }
+        world.network.lock().cuts = cuts.into_iter().collect();
     }
 
     fn is_finished(&self) -> bool {

@@ -14,16 +14,16 @@ use super::Cluster;
 use crate::ids::PassId;
 use crate::membership::Suspect;
 use crate::queries::reports;
-use crate::runs::{Layout, Work};
+use crate::runs::{Durable, Layout, Work};
 use crate::tables::records::{End, GroupReport, JobRecord, PassRecord};
 use crate::work::Checkpoint;
 
 impl Cluster {
     /// Commits all that every member of an attempt has stored. The pass ends if the attempt is complete, or if it has
     /// no job left.
-    pub(super) fn commit_stored(&mut self, run: RunId, id: PassId, is_complete: bool) {
+    pub(super) fn commit_stored(&mut self, run: RunId, id: PassId, is_complete: bool, durable: &Durable) {
         let mut failures = Vec::new();
-        let has_committed = self.commit_answers(run, id, &mut failures);
+        let has_committed = self.commit_answers(run, id, durable, &mut failures);
         if has_committed {
             self.stamp();
         }
@@ -35,7 +35,7 @@ impl Cluster {
         } else if has_committed {
             self.after_lanes_close(id);
         } else {
-            self.commit_checkpoint(run, id);
+            self.commit_checkpoint(run, id, durable);
         }
         // This comes last, because a job's other pieces may be all that is left of this pass.
         failures.into_iter().for_each(|(job, reason)| self.withdraw(job, End::Failed(reason)));
@@ -73,14 +73,19 @@ impl Cluster {
 
     /// Closes the lanes that every member has stored, and says whether there were any. Their jobs and pieces are done, or
     /// are added to `failures`.
-    fn commit_answers(&mut self, run: RunId, id: PassId, failures: &mut Vec<(JobId, String)>) -> bool {
+    fn commit_answers(
+        &mut self,
+        run: RunId,
+        id: PassId,
+        durable: &Durable,
+        failures: &mut Vec<(JobId, String)>,
+    ) -> bool {
         let answers = self.runs.take_answers(run);
         let attempt = self.runs.get(run).expect("it has just reported");
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let with_supersteps =
             |(lane, answer)| (lane, answer, progress.superstep_of(lane, progress.report.supersteps));
         let answers = Vec::from_iter(answers.into_iter().map(with_supersteps));
-        let replicas = attempt.replicas.clone();
         let group = attempt.group.clone();
         let snapshot = self.passes[id].record.snapshot;
         let mut has_committed = false;
@@ -102,7 +107,7 @@ impl Cluster {
                 if let Ok(answer) = &allowed
                     && !self.replication.lists(output)
                 {
-                    self.replication.add_output(output, snapshot, &answer.pieces, &replicas);
+                    self.replication.add_output(output, snapshot, &answer.pieces, durable.holders(output));
                 }
                 match allowed {
                     Ok(answer) if share.is_whole() => self.end_job(job, End::Done(output, answer)),
@@ -150,19 +155,21 @@ impl Cluster {
         }
         let work = Work::Pass(id);
         self.runs.withdraw(&work, pass.record.closed_lanes(), self.members.roster(), &mut self.cx);
-        if let Some(run) = self.runs.attempt_at(&work).map(|attempt| attempt.run) {
-            self.commit_checkpoint(run, id);
+        if let Some(attempt) = self.runs.attempt_at(&work)
+            && let Some(durable) = self.durable_objects(attempt)
+        {
+            self.commit_checkpoint(attempt.run, id, &durable);
         }
     }
 
     /// Commits the latest checkpoint of an attempt that may be committed, if there is one.
-    fn commit_checkpoint(&mut self, run: RunId, id: PassId) {
+    fn commit_checkpoint(&mut self, run: RunId, id: PassId, durable: &Durable) {
         let record = &self.passes[id].record;
         let Some(superstep) = self.runs.take_checkpoint(run, record.closed_lanes()) else { return };
         let attempt = self.runs.get(run).expect("it is running");
         let (_, progress) = attempt.pass().expect("it is an attempt at a pass");
         let checkpoint = Checkpoint { object: run.checkpoint(superstep), width: progress.width };
-        self.replication.add(checkpoint.object, record.snapshot, &attempt.replicas);
+        self.replication.add(checkpoint.object, record.snapshot, durable.holders(checkpoint.object));
         self.members.note_commit(attempt.group.nodes());
         self.runs.forgive_faults(&Work::Pass(id));
         self.replace_checkpoint(id, Some(checkpoint));

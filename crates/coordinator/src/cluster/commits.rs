@@ -11,7 +11,8 @@ use crate::definition::Definition;
 use crate::ids::{LoadKey, NodeId};
 use crate::membership::Suspect;
 use crate::queries::snapshots;
-use crate::runs::{LoadProgress, Milestone, Progress, Work};
+use crate::runs::{Attempt, Durable, LoadProgress, Milestone, Progress, Work};
+use crate::tables::records::SnapshotRecord;
 use crate::view::View;
 
 impl Cluster {
@@ -50,7 +51,7 @@ impl Cluster {
                 (Work::Load(key), Milestone::Stored) => self.note_stored_snapshot(run, &key),
                 (Work::Load(key), Milestone::Hung) => self.on_hung_input(run, &key),
                 (Work::Load(key), Milestone::Complete) => {
-                    self.note_inherited_copies(&key);
+                    self.note_inherited_copies(run, &key);
                     self.commit_when_durable(run);
                 }
                 (Work::Layout(snapshot), Milestone::Complete) => self.finish_build(run, snapshot),
@@ -72,7 +73,7 @@ impl Cluster {
         }
     }
 
-    pub(super) fn commit_load(&mut self, run: RunId, key: &LoadKey) {
+    pub(super) fn commit_load(&mut self, run: RunId, key: &LoadKey, durable: &Durable) {
         // A snapshot of that name which seemed lost may have come back meanwhile, and is then not replaced.
         let load = &self.loads[key];
         if let Ok(namesake) = self.tables.snapshots.named(load.full_name()) {
@@ -90,16 +91,10 @@ impl Cluster {
         }
         let lost = self.tables.snapshots.named(self.loads[key].full_name()).ok().map(|lost| lost.id());
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
-        let stored = self.loads.get_mut(key).stored.take();
-        let (run, summary) = match (&attempt.progress, &stored) {
-            (Progress::Load(LoadProgress { summary: Some(summary), .. }), _) => (run, summary),
-            (_, Some(stored)) => (stored.id, &stored.summary),
-            _ => unreachable!(
-                "rank 0 has reported the summary, in this attempt or in the one that it completes"
-            ),
-        };
+        let mut record = self.loaded_snapshot(&attempt, key);
+        let run = record.id();
+        self.loads.get_mut(key).stored = None;
         self.forget_saved_work(key);
-        let mut record = self.loads[key].snapshot(run, summary, self.cx.now());
         let splits = self.take_splits_of_load(key);
         let load = self.close_load(key);
         record.graph.loaded_at = Some(self.cx.timestamp());
@@ -108,7 +103,7 @@ impl Cluster {
             .built_layout(self.cx.now())
             .map(|layout| (layout.group.nodes().len(), layout.censuses.most));
         info!(%run, snapshot = record.graph.name, seconds = record.graph.load_seconds, "a load has ended");
-        self.replication.add_snapshot(&record, &attempt.replicas);
+        self.replication.add_snapshot(&record, |object| durable.holders(object));
         self.tables.snapshots.insert(record, &mut self.cx);
         self.note_namesakes(&load.name);
         self.release_splits(splits);
@@ -119,6 +114,19 @@ impl Cluster {
         self.release_early_jobs(load, run);
         lost.into_iter().for_each(|lost| self.replace_lost_snapshot(lost, run));
         self.cx.announce_end();
+    }
+
+    /// The snapshot that a complete attempt at a load has stored, or has brought back to two copies.
+    pub(super) fn loaded_snapshot(&self, attempt: &Attempt, key: &LoadKey) -> SnapshotRecord {
+        let load = &self.loads[key];
+        let (run, summary) = match (&attempt.progress, &load.stored) {
+            (Progress::Load(LoadProgress { summary: Some(summary), .. }), _) => (attempt.run, summary),
+            (_, Some(stored)) => (stored.id, &stored.summary),
+            _ => unreachable!(
+                "rank 0 has reported the summary, in this attempt or in the one that it completes"
+            ),
+        };
+        load.snapshot(run, summary, self.cx.now())
     }
 
     fn finish_build(&mut self, run: RunId, snapshot: RunId) {

@@ -1,7 +1,7 @@
 //! The one way to a commit: nothing is confirmed until all that is needed to read it would survive any one machine or rack.
 //!
-//! An attempt chose its replicas when it began. If a second rack has come up since, or one of them has found its copy damaged,
-//! the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits and segments. If those have lost a copy, the
+//! Only the copies count that their holders have said are synced. If those are too few, a second rack has come up since the attempt chose
+//! its replicas, or one of them has found its copy damaged, the attempt stores again. A result also needs its snapshot's ids, and a snapshot its splits and segments. If those have lost a copy, the
 //! commit is *held* until repair has made another. So it is while no keeper has room for the commit itself, and until
 //! a second rack that [rests](super::refusals) has been tried.
 
@@ -9,11 +9,11 @@ use std::collections::BTreeSet;
 
 use phantom_protocol::RunId;
 use phantom_storage::Object;
-use tracing::info;
+use tracing::{info, warn};
 
 use super::Cluster;
 use crate::ids::NodeId;
-use crate::runs::{Attempt, Work};
+use crate::runs::{Attempt, Durable, Work};
 use crate::tables::bytes_of_write;
 
 impl Cluster {
@@ -37,11 +37,18 @@ impl Cluster {
         }
         let lacks_room =
             attempt.awaits_commit() && self.check_room_in_tails(self.bytes_of_commit(attempt)).is_err();
+        if !lacking.is_empty() || lacks_room {
+            self.held_commits.insert(run);
+            return;
+        }
+        let Some(durable) = self.durable_objects(attempt) else {
+            warn!(%run, "too few nodes have synced what a run has stored, so it stores that again");
+            return self.store_again(run);
+        };
         match attempt.work.clone() {
-            _ if !lacking.is_empty() || lacks_room => _ = self.held_commits.insert(run),
-            Work::Load(key) => self.commit_load(run, &key),
-            Work::Pass(id) => self.commit_stored(run, id, attempt.is_complete()),
-            Work::Sum(id) => self.commit_sum(run, id),
+            Work::Load(key) => self.commit_load(run, &key, &durable),
+            Work::Pass(id) => self.commit_stored(run, id, attempt.is_complete(), &durable),
+            Work::Sum(id) => self.commit_sum(run, id, &durable),
             Work::Layout(_) | Work::Export(_) => unreachable!("they store nothing on the nodes"),
         }
     }
@@ -107,10 +114,23 @@ impl Cluster {
             Work::Sum(id) => vec![id],
             _ => Vec::new(),
         };
-        bytes_of_write(jobs.into_iter().map(|id| &self.tables.jobs[id].line))
+        let lines = jobs.into_iter().map(|id| &self.tables.jobs[id].line);
+        // The names that a job has chosen for its columns are written once more, with its result.
+        let naming = lines.clone().filter(|line| self.algorithms.has_chosen_columns(&line.algorithm));
+        bytes_of_write(lines) + naming.map(|line| line.json().len() as u64).sum::<u64>()
     }
 
-    /// Whether an attempt's own objects are durable, once its members have stored them.
+    /// The holders of all that an attempt's members have reported stored, unless any of that must not be confirmed.
+    pub(super) fn durable_objects(&self, attempt: &Attempt) -> Option<Durable> {
+        let objects = match &attempt.work {
+            Work::Load(key) => self.loaded_snapshot(attempt, key).series().collect(),
+            Work::Sum(_) => vec![(attempt.run.output(0), vec![1; attempt.replicas.len()])],
+            _ => attempt.reported_objects(),
+        };
+        attempt.synced.durable(&objects, &self.members)
+    }
+
+    /// Whether an attempt's replicas would make its own objects durable.
     fn stores_durably(&self, attempt: &Attempt) -> bool {
         !attempt.is_spoilt && attempt.replicas.iter().all(|nodes| self.members.are_spread(nodes))
     }

@@ -17,6 +17,7 @@ use super::load_records::Told;
 use super::{Access, Cluster};
 use crate::fingerprint::Fingerprint;
 use crate::ids::{LoadKey, NodeId};
+use crate::origin::are_proved_alike;
 use crate::queries::interrupted;
 use crate::runs::Work;
 use crate::tables::records::{BatchRecord, End, JobRecord, LoadRecord};
@@ -157,6 +158,7 @@ impl Cluster {
             let earlier =
                 reports.extract_if(.., |report| superstep_of(report).is_some_and(|other| other < latest));
             let earlier: BTreeSet<_> = earlier.filter_map(|report| superstep_of(&report)).collect();
+            self.runs.forget_checkpoints_before(run, latest);
             for superstep in earlier {
                 let sessions = self.members.roster().sessions();
                 sessions.for_each(|session| {
@@ -239,6 +241,7 @@ impl Cluster {
             |job: &&JobRecord| job.output().is_none() && (job.awaits_load || job.end.is_some());
         let is_adopted = |batch: &&BatchRecord| {
             batch.graph == load.name
+                && !self.tables.root.may_have_answered(batch.id)
                 && batch.input.as_ref().is_some_and(is_of_same_files)
                 && jobs.of_batch(batch).filter(is_unanswered).count() as u64
                     == batch.jobs.end.0 - batch.jobs.start.0
@@ -253,7 +256,11 @@ impl Cluster {
         let jobs = &self.tables.jobs;
         let is_displaced = |job: &&JobRecord| {
             let batch = jobs.batch_of(job);
-            job.awaits_load && batch.snapshot_name() == load.full_name() && !load.serves(batch)
+            let is_unproved = self.tables.root.may_have_answered(batch.id)
+                && !are_proved_alike(batch.proof, load.asked.proof);
+            job.awaits_load
+                && batch.snapshot_name() == load.full_name()
+                && (is_unproved || !load.serves(batch))
         };
         for id in Vec::from_iter(jobs.open().filter(is_displaced).map(|job| job.id)) {
             let difference =

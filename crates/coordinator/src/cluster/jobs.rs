@@ -1,6 +1,7 @@
 //! What clients ask of jobs, and how a job is queued, ended and removed. The checks are in [`queries`](crate::queries).
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_api::{BatchId, ErrorKind, JobId, Result};
@@ -249,7 +250,9 @@ impl Cluster {
             }
             other => other,
         };
-        if let Some(replaced) = self.tables.jobs.end(id, end, &self.tables.set_aside, &mut self.cx) {
+        let job = matches!(end, End::Done(..)).then(|| self.parsed.job(&jobs[id]));
+        let columns = job.and_then(|job| self.algorithms.columns(&job.ok()?).ok()).map(Arc::from);
+        if let Some(replaced) = self.tables.jobs.end(id, end, columns, &self.tables.set_aside, &mut self.cx) {
             self.release_former_result(&replaced);
         }
         self.members.crashes_mut().forget_job(id);

@@ -2,12 +2,15 @@
 //!
 //! An accepted load has a [`LoadRecord`] until it ends. To the next leader it is [interrupted]: it is listed and can be cancelled,
 //! and it goes on when any of its clients asks again. The jobs that await it then go with it, whatever rows its files hold by then.
-//! If no client asks, the leader [does so itself](crate::resumption).
+//! If no client asks, the leader [does so itself](crate::resumption), but only for the files that were accepted.
+//!
+//! A catalogue that has gone back cannot tell whether a load was interrupted or has ended. Its leader does not ask for such a load, and its
+//! jobs run only on input that is proved to be the same, since their users may have answers.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use phantom_api::{Error, LoadRequest};
+use phantom_api::{Error, ErrorKind, LoadRequest, Result};
 use phantom_ingest::Source;
 use phantom_protocol::RunId;
 
@@ -57,9 +60,14 @@ impl Cluster {
             let user = body.as_object_mut()?.remove(ASKER).map(serde_json::from_value).transpose().ok()?;
             let load = LoadRequest { user, ..serde_json::from_value(body).ok()? };
             let first = record.requests.first()?;
-            Some(Request { load, fingerprint: first.request.clone(), ticket: first.ticket.clone() })
+            Some(Request {
+                load,
+                fingerprint: first.request.clone(),
+                ticket: first.ticket.clone(),
+                is_resumed: true,
+            })
         };
-        interrupted::loads(self.view()).filter_map(request).collect()
+        interrupted::resumable(self.view()).filter_map(request).collect()
     }
 
     /// Writes down the loads and the followers that are not yet, unless a write could do harm now.
@@ -96,13 +104,29 @@ impl Cluster {
         }
     }
 
+    /// Refuses to go on unasked with a load whose paths now lead to another `input`.
+    pub(super) fn check_resumption(&self, request: &Request, input: &Fingerprint) -> Result<()> {
+        let earlier = interrupted::asked_for_by(self.view(), request).filter(|_| request.is_resumed);
+        if earlier
+            .is_some_and(|earlier| earlier.input.hash() != input.loaded_by(earlier.user.as_deref()).hash())
+        {
+            let reason =
+                "it was interrupted, and its files have changed since it was asked for; load it again";
+            return Err(ErrorKind::Conflict.because(reason));
+        }
+        Ok(())
+    }
+
     /// Has a `load` that begins take over the interrupted one of its `request`, and displace any other that has its name.
     pub(super) fn succeed_interrupted_loads(&mut self, request: &Request, load: &mut Load) {
         if let Some(earlier) = interrupted::asked_for_by(self.view(), request) {
             load.followers = earlier.requests.iter().filter(|it| it.key != load.key).cloned().collect();
             if earlier.input != load.input && earlier.columns == columns_of(load) {
                 let jobs = self.jobs_awaiting(&earlier.name, &earlier.input);
-                for batch in BTreeSet::from_iter(jobs.into_iter().map(|id| self.tables.jobs[id].batch)) {
+                let batches = jobs.into_iter().map(|id| self.tables.jobs[id].batch);
+                for batch in
+                    BTreeSet::from_iter(batches.filter(|&it| !self.tables.root.may_have_answered(it)))
+                {
                     self.tables.jobs.set_input(batch, load.input.clone(), load.asked.proof, &mut self.cx);
                 }
             }

@@ -22,6 +22,7 @@ impl Cluster {
         if snapshots::load_status(self.view(), request)?.is_some() {
             return Ok(());
         }
+        self.check_resumption(request, &planned.fingerprint)?;
         let body = super::load_records::body_of(request);
         let for_owner = snapshots::reload_for_owner(self.view(), request, &planned, mirroring);
         let request = for_owner.as_ref().unwrap_or(request);

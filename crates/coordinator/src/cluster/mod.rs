@@ -390,7 +390,7 @@ impl Cluster {
 
     /// Lists the catalogue's snapshots and outputs, with no copy yet.
     fn list_stored_objects(&mut self) {
-        self.tables.snapshots.iter().for_each(|snapshot| self.replication.add_snapshot(snapshot, &[]));
+        self.tables.snapshots.iter().for_each(|snapshot| self.replication.add_snapshot(snapshot, |_| &[]));
         let left_splits = self.loads.left_splits.iter().flat_map(|record| &record.splits);
         left_splits.for_each(|(_, split)| self.replication.hold(split));
         for job in self.tables.jobs.all().flat_map(JobRecord::with_former) {
@@ -409,7 +409,7 @@ impl Cluster {
         // The lines of the jobs that they use are parsed now too, before anybody waits for this leader.
         let uses = self.tables.jobs.open().flat_map(|job| &job.uses);
         for used in uses.filter_map(|used| self.tables.jobs.job(used.job).ok()) {
-            used.line.columns(self.algorithms);
+            used.line_of_result().columns(self.algorithms);
         }
         let pieces = |job: &JobRecord| job.unfinished_shares().into_iter().zip(std::iter::repeat(job.id));
         let mut unplaced: BTreeSet<_> =

@@ -16,7 +16,7 @@ use super::Cluster;
 use crate::effort::Demand;
 use crate::queries::uses::outputs_used_by;
 use crate::replication::Survey;
-use crate::runs::{Group, Launch, Progress, Work};
+use crate::runs::{Durable, Group, Launch, Progress, Work};
 use crate::tables::records::End;
 
 /// A sum takes a thread on every node, and little time.
@@ -76,7 +76,7 @@ impl Cluster {
                 terms.filter(|&term| !self.replication.is_reachable(term, self.members.roster())).collect();
             if lost.is_empty() {
                 self.start_sum(id);
-            } else if !lost.iter().all(|&term| self.view().is_on_restarting_nodes(term)) {
+            } else if !lost.iter().all(|&term| self.view().may_soon_be_reachable(term)) {
                 self.compute_again(id, &lost);
             }
         }
@@ -109,13 +109,13 @@ impl Cluster {
         self.enqueue_again(id);
     }
 
-    pub(super) fn commit_sum(&mut self, run: RunId, id: JobId) {
+    pub(super) fn commit_sum(&mut self, run: RunId, id: JobId, durable: &Durable) {
         self.activity.note_complete(run, 0);
         let attempt = self.runs.finish(run, self.members.roster(), &mut self.cx);
         self.runs.abandon(&Work::Sum(id), self.members.roster(), &mut self.cx);
         let terms: Vec<_> = self.tables.jobs[id].terms().collect();
         let output = run.output(0);
-        self.replication.add(output, self.tables.jobs[id].snapshot, &attempt.replicas);
+        self.replication.add(output, self.tables.jobs[id].snapshot, durable.holders(output));
         let answer = self.tables.jobs.take_answer_of_pieces(id);
         self.end_job(id, End::Done(output, answer));
         terms.into_iter().for_each(|term| self.release_output(term));

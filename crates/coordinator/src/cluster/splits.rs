@@ -101,9 +101,10 @@ impl Cluster {
     }
 
     /// Credits the copies that a complete attempt has made of the splits that it inherited.
-    pub(super) fn note_inherited_copies(&mut self, key: &LoadKey) {
-        for (split, replicas) in &self.loads[key].splits.inherited {
-            self.replication.add_copies(split, replicas);
+    pub(super) fn note_inherited_copies(&mut self, run: RunId, key: &LoadKey) {
+        let synced = &self.runs.get(run).expect("it has just reported").synced;
+        for (split, _) in &self.loads[key].splits.inherited {
+            self.replication.add_copies(split, &synced.holders(split.object(), &[split.pieces]).concat());
         }
     }
 

@@ -51,7 +51,7 @@ impl Cluster {
             // A shard's first replica is the node that read its splits, unless the ring has changed.
             let reader = replicas.as_ref().and_then(|replicas| replicas[shard as usize].first().copied());
             holders.sort_by_key(|&node| (roster.is_hung(node), !ring.contains(node), Some(node) != reader));
-            Route { shard, sources: roster.addresses(&holders), replicas: Vec::new() }
+            Route { shard, sources: roster.addresses(&holders), replicas: None }
         };
         Some((0..).zip(holders).map(route).collect())
     }

@@ -1,11 +1,15 @@
 //! How the evidence about the nodes becomes their [standings](Standing), and those the rings.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use super::Membership;
 use super::node::Node;
 use super::standing::{Duty, Standing};
 use crate::ids::NodeId;
+
+/// The leader reviews them every second.
+const SIDES_ARE_CHOSEN_WITHIN: Duration = Duration::from_secs(2);
 
 type Standings = BTreeMap<NodeId, Standing>;
 
@@ -140,6 +144,11 @@ impl Membership {
             return cover;
         }
         self.cover_of_cuts(&BTreeSet::new())
+    }
+
+    /// Whether the ring has changed for a cut so lately that the leader may not have considered [favouring](Self::favour) the other side.
+    pub fn may_change_sides(&self) -> bool {
+        !self.cuts.is_empty() && self.now < self.ring_changed_at + SIDES_ARE_CHOSEN_WITHIN
     }
 
     /// Has the other ends of these nodes' cuts sit out, until no link is cut any more.

@@ -12,6 +12,11 @@ pub fn loads(view: View<'_>) -> impl Iterator<Item = &LoadRecord> {
     view.tables.loads.iter().filter(move |record| !is_open(record))
 }
 
+/// Those that cannot have ended. Any other goes on only if a client asks.
+pub fn resumable(view: View<'_>) -> impl Iterator<Item = &LoadRecord> {
+    loads(view).filter(move |record| !view.tables.root.may_have_ended(record.id))
+}
+
 /// The one that this request began or followed.
 pub fn asked_for_by<'a>(view: View<'a>, request: &Request) -> Option<&'a LoadRecord> {
     loads(view).find(|record| {

@@ -90,7 +90,7 @@ pub fn snapshot_for(view: View, submission: &Submission) -> Option<(Arc<Snapshot
 pub fn readable(view: View, ids: &BTreeSet<JobId>, user: Option<&str>) -> EarlierJobs {
     let jobs = ids.iter().filter_map(|&id| view.tables.jobs.job(id).ok());
     let readable = jobs.filter(|job| rights::owns(user, job));
-    readable.map(|job| (job.id, job.line.clone())).collect()
+    readable.map(|job| (job.id, job.line_of_result())).collect()
 }
 
 /// Fails unless a batch that is no repeat would be accepted now. It returns the loader of its snapshot.

@@ -58,15 +58,18 @@ impl View<'_> {
         missing.map(of_missing).max().unwrap_or(Presence::Here)
     }
 
-    /// Whether an object is missing, and may be on nodes that went down within the failure timeout. What can be computed
-    /// again is waited for no longer.
-    pub fn is_on_restarting_nodes(self, object: Object) -> bool {
-        self.replication.is_missing(object)
-            && Survey::default().is_on(
-                self.replication,
-                [object],
-                &self.members.restarting_nodes(),
-                Evidence::Possible,
-            )
+    /// Whether an object is out of reach only because nodes went down within the failure timeout, or have so lately come to sit out
+    /// for a cut that the other side may yet do so instead. What can be computed again is waited for no longer.
+    pub fn may_soon_be_reachable(self, object: Object) -> bool {
+        if !self.replication.is_missing(object) {
+            return self.members.may_change_sides()
+                && !self.replication.is_reachable(object, self.members.roster());
+        }
+        Survey::default().is_on(
+            self.replication,
+            [object],
+            &self.members.restarting_nodes(),
+            Evidence::Possible,
+        )
     }
 }

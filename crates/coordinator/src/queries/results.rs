@@ -261,7 +261,7 @@ pub fn export_subject(view: View, request: &ExportRequest) -> Result<Subject> {
         snapshots.extend(output.map(|_| job.snapshot));
         jobs.push(EndedJob {
             id,
-            line: job.line.clone(),
+            line: job.line_of_result(),
             submitted_at,
             output,
             pieces: job.output().map(|(_, answer)| answer.pieces.clone()).unwrap_or_default(),
@@ -348,7 +348,7 @@ fn routes_by(view: View, objects: &[Object], addresses: impl Fn(&[NodeId]) -> Ve
             sources.extend(holders);
         }
         sources.sort_by_key(|&node| !view.members.ring().contains(node));
-        Route { shard: shard as u32, sources: addresses(&sources), replicas: Vec::new() }
+        Route { shard: shard as u32, sources: addresses(&sources), replicas: None }
     };
     (0..holders.first().map_or(0, Vec::len)).map(route).collect()
 }

@@ -73,7 +73,7 @@ pub fn outputs_used_by(view: View, survey: &mut Survey, job: &JobRecord) -> Resu
 
 /// All that sizing needs to know of a job's result, for a job on the snapshot `reader` that uses it. It names no output.
 pub fn shape_of_result(view: View, job: &JobRecord, reader: RunId) -> UsedResult {
-    let columns = job.line.columns(view.algorithms).unwrap_or_default();
+    let columns = job.line_of_result().columns(view.algorithms).unwrap_or_default();
     let snapshot = Some(job.snapshot).filter(|&it| it != reader);
     let record = snapshot.and_then(|it| view.tables.snapshots.get(it));
     let shard_bytes = record.map_or(0, |record| sizing::joined_shard(record, columns.len()));

@@ -60,7 +60,7 @@ pub struct Replication {
     /// What the copies that have been placed on the present ring leave free, once there are any.
     room: Option<DiskRoom>,
     /// Where the loads that have previews are storing them. Repair leaves those alone.
-    previews: BTreeMap<RunId, Arc<ByShard>>,
+    previews: BTreeMap<RunId, Preview>,
     /// For each node that is up.
     workers: BTreeMap<NodeId, RepairWorker>,
     next_round_at: Duration,
@@ -80,6 +80,12 @@ struct Sharding {
     replicas: Option<Arc<ByShard>>,
     /// The objects that its jobs read. Once it has been removed, that is only its ids.
     needed: Vec<Object>,
+}
+
+struct Preview {
+    holders: Arc<ByShard>,
+    /// Where its jobs store on the present ring, once someone has asked. Its load may be waiting for a holder that has left that.
+    replicas: Option<Arc<ByShard>>,
 }
 
 /// One node's part in repair.
@@ -131,7 +137,7 @@ impl Replication {
 
     /// The nodes with a whole copy of each shard of an object, if it is listed or is part of a preview.
     pub fn holders(&self, object: Object) -> Option<ByShard> {
-        let of_preview = || self.previews.get(&RunId(object.run)).map(|holders| holders.to_vec());
+        let of_preview = || self.previews.get(&RunId(object.run)).map(|preview| preview.holders.to_vec());
         self.inventory.get(object).map(|entry| entry.arrangement.whole()).or_else(of_preview)
     }
 
@@ -258,15 +264,19 @@ impl Replication {
 
 /// Changes.
 impl Replication {
-    /// Lists a snapshot, which is known to be whole at `holders`.
-    pub fn add_snapshot(&mut self, record: &SnapshotRecord, holders: &[Vec<NodeId>]) {
+    /// Lists a snapshot, each of whose objects is known to be whole at its `holders`.
+    pub fn add_snapshot<'a>(
+        &mut self,
+        record: &SnapshotRecord,
+        holders: impl Fn(Object) -> &'a [Vec<NodeId>],
+    ) {
         let id = record.id();
         self.remove_preview(id);
         let shards = &record.shape.shards;
-        self.hold_segments(record, holders);
+        self.hold_segments(record, &holders);
         for (object, pieces) in record.series() {
             if (object == id.ids() || !record.removed) && !self.segment_listers.contains_key(&object) {
-                self.inventory.insert(object, id, pieces.into(), holders);
+                self.inventory.insert(object, id, pieces.into(), holders(object));
             }
         }
         record.splits.iter().for_each(|split| self.hold(split));
@@ -293,7 +303,7 @@ impl Replication {
 
     /// Notes where a load that is under way has stored its topology.
     pub fn add_preview(&mut self, snapshot: RunId, holders: Arc<ByShard>) {
-        self.previews.insert(snapshot, holders);
+        self.previews.insert(snapshot, Preview { holders, replicas: None });
     }
 
     pub fn remove_preview(&mut self, snapshot: RunId) {
@@ -338,12 +348,14 @@ impl Replication {
 
     /// Where a snapshot's shards belong. A ring with too few machines, which must have one, has one copy of each.
     pub fn replicas(&mut self, snapshot: RunId, members: &Membership) -> Arc<ByShard> {
-        if let Some(known) =
-            self.previews.get(&snapshot).or_else(|| self.snapshots[&snapshot].replicas.as_ref())
-        {
+        let copies = members.copies().min(members.ring().machines());
+        if let Some(Preview { holders, replicas }) = self.previews.get_mut(&snapshot) {
+            let place = || Arc::new(placement::replicas(holders, members.storing_ring(), copies));
+            return replicas.get_or_insert_with(place).clone();
+        }
+        if let Some(known) = &self.snapshots[&snapshot].replicas {
             return known.clone();
         }
-        let copies = members.copies().min(members.ring().machines());
         let holders = self.snapshot_holders(snapshot);
         let Sharding { own_bytes, segment_bytes, .. } = &self.snapshots[&snapshot];
         let beside =
@@ -359,6 +371,7 @@ impl Replication {
 
     pub fn note_ring_change(&mut self) {
         self.snapshots.values_mut().for_each(|sharding| sharding.replicas = None);
+        self.previews.values_mut().for_each(|preview| preview.replicas = None);
         self.shared.values_mut().for_each(|shared| shared.replicas = None);
         self.must_place_splits = !self.shared.is_empty();
         self.room = None;

@@ -8,20 +8,18 @@ use crate::ids::NodeId;
 use crate::tables::records::SnapshotRecord;
 
 impl Replication {
-    /// Notes that a snapshot lists its segments. Those that are new are whole at `holders`.
-    pub(super) fn hold_segments(&mut self, record: &SnapshotRecord, holders: &[Vec<NodeId>]) {
+    /// Notes that a snapshot lists its segments. Those that are new are whole at their `holders`.
+    pub(super) fn hold_segments<'a>(
+        &mut self,
+        record: &SnapshotRecord,
+        holders: impl Fn(Object) -> &'a [Vec<NodeId>],
+    ) {
         for (object, pieces) in record.segments().flat_map(|segment| segment.series()) {
             self.segment_listers.entry(object).or_default().insert(record.id());
-            let run = RunId(object.run);
             if self.lists(object) {
                 self.inventory.unsettle(object);
             } else {
-                self.inventory.insert(
-                    object,
-                    run,
-                    pieces.into(),
-                    if run == record.id() { holders } else { &[] },
-                );
+                self.inventory.insert(object, RunId(object.run), pieces.into(), holders(object));
             }
         }
     }

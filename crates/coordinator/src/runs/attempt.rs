@@ -17,6 +17,7 @@ use phantom_storage::Object;
 use super::group::Group;
 use super::layout::{Censuses, Layout};
 use super::stored::{Stored, Storing};
+use super::synced::SyncedCopies;
 use crate::effort::Demand;
 use crate::ids::{ExportKey, LayoutId, LoadKey, NodeId, PassId};
 use crate::placement::ByShard;
@@ -44,8 +45,10 @@ pub struct Attempt {
     pub run: RunId,
     pub work: Work,
     pub group: Arc<Group>,
-    /// Where it stores each shard's part of what it writes.
+    /// Where it is told to store each shard's part of what it writes.
     pub replicas: Arc<ByShard>,
+    /// What those nodes have said that they have.
+    pub synced: SyncedCopies,
     /// The version of its routes. Reports of what was stored under an earlier one are ignored.
     pub(super) routes: RouteVersion,
     /// Whether its members have yet to be told the routes of that version.
@@ -293,6 +296,12 @@ impl Attempt {
         }
     }
 
+    /// The outputs and the checkpoints that every member of a pass has reported, each with its pieces by shard.
+    pub fn reported_objects(&self) -> Vec<(Object, Vec<u32>)> {
+        let Some((_, pass)) = self.pass() else { return Vec::new() };
+        pass.stored.objects(self.run, self.group.nodes().len(), self.replicas.len())
+    }
+
     /// Whether some of what it has done would have to be done again if it had to store elsewhere.
     pub fn loses_by_new_replicas(&self) -> bool {
         match self.pass() {
@@ -311,6 +320,7 @@ impl Attempt {
     pub(super) fn invalidate_routes(&mut self) {
         let Progress::Pass(pass) = &mut self.progress else { return };
         pass.stored = Stored::default();
+        self.synced = SyncedCopies::default();
         self.unfinished = self.group.nodes().iter().copied().collect();
         self.routes.0 += 1;
         self.awaits_routes = true;
@@ -321,9 +331,14 @@ impl Attempt {
         if let Event::Checkpointed(_, _, routes)
         | Event::Answered(_, _, routes)
         | Event::Finished(_, _, routes)
+        | Event::Synced(_, routes)
         | Event::Hindered(_, routes) = event
             && routes != self.routes
         {
+            return None;
+        }
+        if let Event::Synced(synced, _) = &event {
+            self.synced.add(synced);
             return None;
         }
         if !self.unfinished.contains(&node) && !matches!(event, Event::Failed(_) | Event::Checkpointed(..)) {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_protocol::{Peers, Route};
+use phantom_storage::ReplicaSet;
 use phantom_transport::Address;
 
 use crate::ids::NodeId;
@@ -116,7 +117,7 @@ impl Group {
                 holders.retain(|node| !sources.contains(node));
                 sources.extend(holders);
             }
-            let replicas = roster.addresses(&replicas[shard as usize]);
+            let replicas = ReplicaSet::new(roster.addresses(&replicas[shard as usize]), members.copies());
             Route { shard, sources: roster.addresses(&sources), replicas }
         };
         // A group that completes a load was chosen for a new attempt, which may have had more shards.

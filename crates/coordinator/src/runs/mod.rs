@@ -16,6 +16,7 @@ pub mod misfits;
 mod seats;
 mod setbacks;
 mod stored;
+mod synced;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use std::time::Duration;
 
 use phantom_layout::Census;
 use phantom_protocol::{Answers, Event, Fault, LaneSet, Order, Peers, Route, RouteVersion, RunId};
+use phantom_storage::Kind;
 
 pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work};
 pub use self::group::Group;
@@ -30,6 +32,8 @@ pub use self::layout::Layout;
 use self::memory::Ledger;
 pub use self::seats::Seating;
 use self::setbacks::Setbacks;
+pub use self::synced::Durable;
+use self::synced::SyncedCopies;
 use crate::context::Context;
 use crate::ids::{LayoutId, NodeId};
 use crate::membership::{DISK_REST, Membership, Roster};
@@ -151,7 +155,7 @@ impl Runs {
         let follows =
             self.stops.iter().filter(|&(other, (its, _))| *other != work && its.overlaps(group.nodes()));
         let follows = follows.map(|(other, _)| other.clone()).collect();
-        let attempt = Attempt {
+        let mut attempt = Attempt {
             run,
             work,
             routes: RouteVersion::default(),
@@ -161,6 +165,7 @@ impl Runs {
             unfinished: group.nodes().iter().copied().collect(),
             group,
             replicas,
+            synced: SyncedCopies::default(),
             memory,
             started_at: cx.now(),
             progress,
@@ -168,7 +173,7 @@ impl Runs {
             follows,
         };
         self.review_seatings(&attempt);
-        members.engage(&attempt.nodes());
+        engage(&mut attempt, members);
         self.ledger.promise(&attempt.group, memory);
         if let Some(layout) = attempt.layout() {
             self.layouts.get_mut(&layout).expect("the layout is built").used_at = cx.now();
@@ -328,7 +333,10 @@ impl Runs {
     pub fn take_answers(&mut self, run: RunId) -> Answers {
         let (pass, members) = self.pass_mut(run);
         pass.report = pass.stored.cost();
-        pass.stored.take_answers(members)
+        let answers = pass.stored.take_answers(members);
+        let synced = &mut self.attempts.get_mut(&run).expect("the attempt is running").synced;
+        synced.retain(|object| answers.iter().all(|&(lane, _)| object != run.output(lane)));
+        answers
     }
 
     /// Takes out the latest checkpoint that may be committed, if nobody wants the `closed` lanes.
@@ -336,7 +344,14 @@ impl Runs {
         let (pass, members) = self.pass_mut(run);
         let superstep = pass.stored.take_checkpoint(closed, members)?;
         self.attempts.get_mut(&run)?.owes_checkpoint = false;
+        self.forget_checkpoints_before(run, superstep + 1);
         Some(superstep)
+    }
+
+    /// Forgets the copies of an attempt's checkpoints that will never be committed.
+    pub fn forget_checkpoints_before(&mut self, run: RunId, superstep: u64) {
+        let synced = &mut self.attempts.get_mut(&run).expect("the attempt is running").synced;
+        synced.retain(|object| object.kind != Kind::Checkpoint || object.number >= superstep);
     }
 
     /// Has the attempt at a pass save, if it has one.
@@ -396,6 +411,13 @@ impl Runs {
         }
         attempt.replicas = replicas;
         attempt.awaits_routes = false;
-        members.engage(&attempt.nodes());
+        engage(attempt, members);
     }
+}
+
+/// Has an attempt rely on the nodes that its latest routes name.
+fn engage(attempt: &mut Attempt, members: &mut Membership) {
+    let nodes = attempt.nodes();
+    members.engage(&nodes);
+    attempt.synced = SyncedCopies::among(nodes, members.roster());
 }

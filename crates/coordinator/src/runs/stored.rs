@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_protocol::{Answer, Answers, LaneSet, PassReport, check_sampled_ids};
+use phantom_protocol::{Answer, Answers, LaneSet, PassReport, RunId, check_sampled_ids};
+use phantom_storage::Object;
 
 use crate::ids::NodeId;
 
@@ -77,6 +78,17 @@ impl Stored {
     /// Whether there is an answer that all `members` have stored.
     pub fn has_answers(&self, members: usize) -> bool {
         self.answers.values().any(|answer| answer.by.len() == members)
+    }
+
+    /// The objects of a `run` that all `members` have stored, with the pieces of each of so many `shards`.
+    pub fn objects(&self, run: RunId, members: usize, shards: usize) -> Vec<(Object, Vec<u32>)> {
+        let answers = self.answers.iter().filter(|(_, it)| it.by.len() == members);
+        let outputs =
+            answers.filter_map(|(&lane, it)| Some((run.output(lane), &it.value.as_ref().ok()?.pieces[..])));
+        let checkpoints = self.checkpoints.iter().filter(|(_, it)| it.by.len() == members);
+        let checkpoints = checkpoints.map(|(&superstep, _)| (run.checkpoint(superstep), &[][..]));
+        let by_shard = |pieces: &[u32]| if pieces.is_empty() { vec![1; shards] } else { pieces.to_vec() };
+        outputs.chain(checkpoints).map(|(object, pieces)| (object, by_shard(pieces))).collect()
     }
 
     /// Takes out the answers that all `members` have stored.

@@ -77,10 +77,11 @@ pub fn resume(view: View, pass: &Pass, layout: &Layout, share: Share) -> Result<
         // The silent machine will soon have spoken or failed, and only then is the pass worth taking apart.
         return Err(Obstacle::Imminent.into());
     }
-    if record.checkpoint.is_some_and(|checkpoint| view.is_on_restarting_nodes(checkpoint)) {
-        return Err(
-            Obstacle::Own(Wait::for_time("the holders of its checkpoint may only be restarting")).into()
-        );
+    if record.checkpoint.is_some_and(|checkpoint| view.may_soon_be_reachable(checkpoint)) {
+        return Err(Obstacle::Own(Wait::for_time(
+            "the holders of its checkpoint may only be restarting, or briefly cut off",
+        ))
+        .into());
     }
     // Passes are never joined again, so one is not made much thinner for want of nodes that may be about to return.
     let is_mild = narrower.as_ref().is_some_and(|narrower| narrower.is_mild(record));

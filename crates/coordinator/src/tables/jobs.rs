@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Index};
+use std::sync::Arc;
 
 use phantom_api::{BatchId, ErrorKind, JobId, QuotaChange, Result};
 use phantom_format::jobs::{Share, UsedResult};
@@ -304,6 +305,7 @@ impl Jobs {
         &mut self,
         id: JobId,
         end: End,
+        columns: Option<Arc<[String]>>,
         set_aside: &SetAside,
         cx: &mut Context,
     ) -> Option<Box<JobRecord>> {
@@ -326,6 +328,7 @@ impl Jobs {
                 }
                 (former, _) => {
                     job.end = Some((now, end));
+                    job.columns = columns;
                     replaced = former;
                 }
             }

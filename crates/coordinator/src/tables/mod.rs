@@ -123,6 +123,7 @@ impl Tables {
         let receipts = reader.table();
         let mut grants = Grants::new(reader.table());
         upgrade::jobs(&mut batches, &mut jobs, &tokens, &receipts, cx);
+        jobs.values_mut().for_each(upgrade::result);
         upgrade::users(&tokens, &mut grants, cx);
         let tables = Self {
             root,

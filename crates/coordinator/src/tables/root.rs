@@ -27,7 +27,7 @@ use phantom_protocol::{ClusterId, Milestones, NodeHello, Roll, RunId, Term};
 use phantom_storage::{Kind, Object};
 use tracing::warn;
 
-use super::records::{BatchRecord, History, JobRecord, PastStamps, Record, RootRecord};
+use super::records::{BatchRecord, GoneBack, History, JobRecord, PastStamps, Record, RootRecord};
 use super::upgrade;
 use crate::context::Context;
 
@@ -78,6 +78,7 @@ impl Root {
         cx.inherit_uptime(record.uptime);
         if let Some(given_up) = contents.get(ABANDONED).and_then(|text| serde_json::from_slice(text).ok()) {
             record.close(given_up);
+            record.note_going_back(term);
             // Clients may still hold the ids that are given up.
             record.skip_ids_to(id_of_clock(cx.timestamp()));
             cx.write(Change::Delete(ABANDONED.into()));
@@ -87,6 +88,7 @@ impl Root {
                 let latest = record.history.latest();
                 add_gap(&mut record.history.skipped, latest, restored);
                 record.close(restored);
+                record.note_going_back(term);
             }
             record.note_missing_gap(restored);
             record.skip_ids_to(restored.0 * IDS_PER_TERM);
@@ -122,6 +124,7 @@ impl Root {
 
     /// Allows for writes that only absent nodes know of: clients may hold their ids, and they may have revoked something.
     pub fn accept_loss(&mut self, cx: &mut Context) {
+        self.record.note_going_back(self.term);
         self.record.skip_ids_to(id_of_clock(cx.timestamp()));
         let History { revocation, unheard_revocations, .. } = &mut self.record.history;
         add_gap(unheard_revocations, *revocation, self.term);
@@ -263,6 +266,16 @@ impl Root {
         self.restored_in.is_some_and(|term| run.term() <= term)
     }
 
+    /// Whether a load that the catalogue has as open may have ended, in a write that is lost.
+    pub fn may_have_ended(&self, load: RunId) -> bool {
+        self.record.gone_back.is_some_and(|since| load.term() < since.term)
+    }
+
+    /// Whether clients may have answers to a batch's jobs of which the catalogue knows nothing.
+    pub fn may_have_answered(&self, batch: BatchId) -> bool {
+        self.record.gone_back.is_some_and(|since| batch.0 <= since.batch)
+    }
+
     pub fn may_have_forgotten_any(&self) -> bool {
         self.restored_in.is_some()
     }
@@ -283,7 +296,19 @@ impl Root {
 
 impl RootRecord {
     fn blank(cluster: ClusterId) -> Self {
-        Self { cluster, batches: 0, jobs: 0, history: History::default(), uptime: 0, first_use: None }
+        Self {
+            cluster,
+            batches: 0,
+            jobs: 0,
+            history: History::default(),
+            uptime: 0,
+            first_use: None,
+            gone_back: None,
+        }
+    }
+
+    fn note_going_back(&mut self, term: Term) {
+        self.gone_back = Some(GoneBack { term, batch: self.batches });
     }
 
     /// Stops questioning the stamps up to this term.
@@ -325,6 +350,7 @@ fn rebuild(contents: &Contents, timestamp: u64) -> Option<RootRecord> {
         history: History::default(),
         uptime: 0,
         first_use: Some(Milestones::LONG_AGO),
+        gone_back: None,
     })
 }
 

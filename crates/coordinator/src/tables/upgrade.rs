@@ -9,12 +9,18 @@ use std::sync::Arc;
 use phantom_api::{BatchId, Grant, JobId};
 use phantom_catalogue::Contents;
 use phantom_format::columns::Kind;
+use serde::Deserialize;
+use serde::de::IgnoredAny;
 
 use super::grants::Grants;
 use super::records::{
     BatchRecord, JobRecord, ReceiptRecord, Record, RootRecord, SnapshotRecord, Subject, TokenRecord,
 };
 use crate::context::Context;
+use crate::job_line::JobLine;
+
+/// The columns of `degree`, in the releases that stored no names. The last are only of a job with a `weight`.
+const DEGREES: [&str; 6] = ["in_degree", "out_degree", "in_rows", "out_rows", "in_sum", "out_sum"];
 
 /// A release that kept no record of revocations may have revoked a token that one of its backups still has.
 pub fn root(record: &mut RootRecord, contents: &Contents, cx: &mut Context) {
@@ -35,6 +41,56 @@ pub fn snapshot(record: &mut SnapshotRecord) {
             field.may_be_decimal = field.kind == Kind::Float;
         }
     }
+}
+
+/// Names the columns of a result that was stored without their names. Those of an algorithm that did not come with Phantom are left
+/// to the build that has it.
+pub fn result(job: &mut JobRecord) {
+    job.former.iter_mut().for_each(|former| result(former));
+    if job.columns.is_none() && job.output().is_some() {
+        job.columns = earlier_columns(&job.line);
+    }
+}
+
+/// What the releases that stored no names called a job's columns. It checks nothing, and must not follow later changes to the algorithms.
+fn earlier_columns(line: &JobLine) -> Option<Arc<[String]>> {
+    #[derive(Deserialize)]
+    struct Fields {
+        paths: Option<bool>,
+        members: Option<bool>,
+        time: Option<IgnoredAny>,
+        weight: Option<IgnoredAny>,
+        k: Option<IgnoredAny>,
+        keep: Option<Vec<String>>,
+        values: Option<BTreeMap<String, IgnoredAny>>,
+    }
+    let Fields { paths, members, time, weight, k, keep, values } = serde_json::from_str(line.json()).ok()?;
+    let has_paths = paths == Some(true);
+    let fixed: &[&str] = match line.algorithm.as_str() {
+        "aggregate" | "summary" => &[],
+        "betweenness" => &["score"],
+        "bfs" | "sssp" if has_paths => &["distance", "parent"],
+        "bfs" | "sssp" => &["distance"],
+        "cc" | "scc" => &["component"],
+        "communities" => &["community"],
+        "cycles" if has_paths && time.is_some() => &["time", "length", "payer"],
+        "cycles" if has_paths => &["length", "payer"],
+        "cycles" if members == Some(true) => &["length", "origin"],
+        "cycles" => &["length"],
+        "degree" if weight.is_some() => &DEGREES,
+        "degree" => &DEGREES[..4],
+        "kcore" if k.is_some() => &[],
+        "kcore" => &["core"],
+        "leiden" => &["community", "label"],
+        "pagerank" => &["rank"],
+        "rows" => &["src", "dst"],
+        "temporal_reach" if has_paths => &["time", "parent"],
+        "temporal_reach" => &["time"],
+        "triangles" => &["triangles", "lcc"],
+        _ => return None,
+    };
+    let chosen = keep.into_iter().flatten().chain(values.into_iter().flat_map(BTreeMap::into_keys));
+    Some(fixed.iter().map(|&name| name.to_owned()).chain(chosen).collect())
 }
 
 /// Gives each user from before there were `grants` one of every snapshot, which is what they had.

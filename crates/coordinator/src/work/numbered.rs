@@ -26,7 +26,7 @@ impl NumberedAttempt {
             (!holders.is_empty()).then(|| Route {
                 shard,
                 sources: roster.addresses(&holders),
-                replicas: Vec::new(),
+                replicas: None,
             })
         };
         let routes: Vec<_> = (0..).zip(&*self.replicas).map(route).collect::<Option<_>>()?;

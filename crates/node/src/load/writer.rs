@@ -118,7 +118,7 @@ impl ShardWriter {
     /// Waits until the ids of this node's shards are all stored, and tells the leader if another attempt could go on from them.
     pub async fn finish_ids(&self, is_first: bool) -> Result<(), Fault> {
         let numbered = self.numbered.wait().await;
-        self.ids.finish().await?;
+        self.run.finish(&self.ids).await?;
         if numbered.is_some() {
             self.run.report(Event::Numbered(numbered.clone().filter(|_| is_first)));
         }
@@ -127,7 +127,7 @@ impl ShardWriter {
 
     pub async fn send(&self, shard: u32, piece: Piece, bytes: Bytes) -> Result<(), Fault> {
         let route = self.routes.iter().find(|route| route.shard == shard);
-        let replicas = &route.expect("a node builds only its own shards").replicas;
+        let replicas = route.expect("a node builds only its own shards").replicas()?;
         self.bytes.fetch_add(bytes.len() as u64, Relaxed);
         if (Piece::ORDER..Piece::origins(0)).contains(&piece) {
             self.property_bytes.fetch_add(bytes.len() as u64, Relaxed);

@@ -164,8 +164,10 @@ impl Writer {
         let Some((lane, has_parts, routes)) = stale else { return Ok(()) };
         let output = self.run.id.output(lane);
         let reads = routes.iter().filter(|_| has_parts);
-        let reads =
-            reads.map(|route| self.run.node.replicas.fetch(output.blob(route.shard, 0), &route.replicas));
+        let holders = &self.run.node.replicas;
+        let reads = reads.map(|route| async move {
+            Ok::<_, Fault>(holders.fetch(output.blob(route.shard, 0), route.replicas()?).await?)
+        });
         let parts = try_join_all(reads).await;
         if self.requests.borrow().withdrawn.contains(lane) {
             // Its job may have been removed meanwhile, with these parts.
@@ -193,8 +195,9 @@ impl Writer {
                 outputs.extend(kept.answer.is_ok().then(|| (self.run.id.output(lane), parts.clone())));
             }
         }
-        let store = |routes: Routes| self.run.store(&outputs, routes.clone()).map_ok(|()| routes);
-        let (routes, version) = self.routes.attempt(&self.run, store).await?;
+        let store =
+            |routes: Routes| self.run.store(&outputs, routes.clone()).map_ok(|synced| (routes, synced));
+        let (routes, version) = self.routes.store(&self.run, store).await?;
         let let_go = |lane| {
             let kept = self.kept.get_mut(&lane).expect("it was in memory");
             kept.parts = Parts::Stored(version, routes.clone());

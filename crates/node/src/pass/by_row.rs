@@ -92,10 +92,10 @@ pub async fn run(
     let answer = stored.as_ref().map(|stored| stored.answer(&routes.latest(), shards)).map_err(String::clone);
     loop {
         let store = async |routes| match &stored {
-            Ok(stored) => stored.store(run, run.id.output(LANE), routes).await,
-            Err(_) => Ok(()),
+            Ok(stored) => stored.store(run, run.id.output(LANE), routes).await.map(|synced| ((), synced)),
+            Err(_) => Ok(Default::default()),
         };
-        let ((), version) = routes.attempt(run, store).await?;
+        let ((), version) = routes.store(run, store).await?;
         run.report(Event::Finished(vec![(LANE, answer.clone())], cost.clone(), version));
         routes.replaced(version).await;
     }

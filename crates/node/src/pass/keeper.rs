@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use phantom_engine::{Answer, Keeper};
 use phantom_protocol::{Event, Fault, LaneSet, Pass, PassReport};
 use phantom_runtime::memory::has_to_spare;
-use phantom_storage::Object;
+use phantom_storage::{Object, Synced};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -174,7 +174,7 @@ impl Keeper for NodeKeeper {
             let states = Mutex::new(Some(states));
             let store =
                 |routes| store_checkpoint(&run, superstep, states.lock().take(), &backlog, &lookups, routes);
-            match routes.attempt(&run, store).await {
+            match routes.store(&run, store).await {
                 Ok((true, version)) => run.report(Event::Checkpointed(superstep, answered, version)),
                 Ok((false, _)) => {}
                 Err(fault) => drop(faults.try_send(fault)),
@@ -208,29 +208,30 @@ async fn store_checkpoint(
     backlog: &Backlog,
     lookups: &Lookups,
     routes: Routes,
-) -> Result<bool, Fault> {
+) -> Result<(bool, Synced), Fault> {
     let Some(mut states) = states.map(|states| backlog.receive(states, has_to_spare)) else {
-        return Ok(false);
+        return Ok((false, Synced::default()));
     };
     let began = Instant::now();
     let mut upload = run.upload();
     let mut bytes = 0;
     for (route, lookup) in routes.iter().zip(lookups.by_shard()) {
-        let Some(state) = states.next().await else { return Ok(false) };
+        let Some(state) = states.next().await else { return Ok((false, Synced::default())) };
         let part = parts::seal(state, lookup, run.node.config.build_id);
         bytes += part.len();
+        let replicas = route.replicas()?;
         let in_flight = PARTS_IN_FLIGHT * part.len();
         if has_to_spare(in_flight) {
-            upload = upload.widened_to(u32::try_from(in_flight * route.replicas.len()).unwrap_or(u32::MAX));
+            upload = upload.widened_to(u32::try_from(in_flight * replicas.len()).unwrap_or(u32::MAX));
         }
         let blob = run.id.checkpoint(superstep).blob(route.shard, 0);
-        states.beside(upload.add(blob, part, &route.replicas)).await?;
+        states.beside(upload.add(blob, part, replicas)).await?;
     }
-    upload.finish().await?;
+    let synced = upload.finish().await?;
     // The pass does nothing else until it has handed over its last state.
     let stalled = (states.received_at - began).as_secs_f64();
     let seconds = began.elapsed().as_secs_f64();
     run.report(Event::Saved(bytes as u64));
     info!(run = %run.id, superstep, bytes, stalled, seconds, "a checkpoint is stored");
-    Ok(true)
+    Ok((true, synced))
 }

@@ -162,8 +162,7 @@ impl Supplier {
             let (pulled, bulk) = holders::call(&node.client.patient(), &holder, &self.pull, &[]).await?;
             Ok((pulled, bulk.into_iter().map(Kept::InMemory).collect()))
         };
-        let route =
-            Route { shard: self.pull.sources[0], sources: self.holders.clone(), replicas: Vec::new() };
+        let route = Route { shard: self.pull.sources[0], sources: self.holders.clone(), replicas: None };
         let answer = first_answer(route, own, &node.reshaping.asking.pace, ask).await;
         answer.inspect_err(|_| node.reshaping.whereabouts.doubt())
     }
@@ -240,7 +239,7 @@ mod tests {
 
     fn two_holders() -> (Route, [Address; 3]) {
         let [own, first, second] = ["own", "first", "second"].map(|host| Address::new(host, 1));
-        let route = Route { shard: 0, sources: vec![first.clone(), second.clone()], replicas: Vec::new() };
+        let route = Route { shard: 0, sources: vec![first.clone(), second.clone()], replicas: None };
         (route, [own, first, second])
     }
 

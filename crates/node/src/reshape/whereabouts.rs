@@ -92,7 +92,7 @@ mod tests {
     use super::*;
 
     fn answered(shards: u32) -> AskedSources {
-        let route = |shard| Route { shard, sources: Vec::new(), replicas: Vec::new() };
+        let route = |shard| Route { shard, sources: Vec::new(), replicas: None };
         let routes = (0..shards).map(route).collect();
         let sources = Sources { snapshot: Snapshot::empty(RunId(1)).into(), routes };
         futures::future::ok(sources.into()).boxed().shared()

@@ -15,7 +15,7 @@ use phantom_format::columns::Column;
 use phantom_format::graph::RowBatch;
 use phantom_protocol::{Answer, Fault};
 use phantom_runtime::memory::with_room;
-use phantom_storage::{Extent, Object, Spill};
+use phantom_storage::{Extent, Object, Spill, Synced};
 
 use crate::row_reader::RowReader;
 use crate::run::{Routes, Run};
@@ -82,14 +82,14 @@ impl StoredRows {
     }
 
     /// Returns once every piece is fsynced at all its replicas.
-    pub async fn store(&self, run: &Run, output: Object, routes: Routes) -> Result<(), Fault> {
+    pub async fn store(&self, run: &Run, output: Object, routes: Routes) -> Result<Synced, Fault> {
         let upload = run.upload();
         for (local_shard, route) in routes.iter().enumerate() {
             for (number, batches) in (0..).zip(self.pieces(local_shard)) {
                 let file = self.file.clone();
                 let piece = run.node.store.reading(move || Ok(read(&file, &batches)?)).await;
                 let piece = piece.flatten().map_err(|error| run.node.own_failure(error))?;
-                upload.add(output.blob(route.shard, number), piece, &route.replicas).await?;
+                upload.add(output.blob(route.shard, number), piece, route.replicas()?).await?;
             }
         }
         Ok(upload.finish().await?)

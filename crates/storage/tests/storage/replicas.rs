@@ -6,7 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use phantom_runtime::Workers;
 use phantom_storage::disk::Fault;
-use phantom_storage::{Disk, Error, Failure, Kind, MemoryDisk, Object, Replicas, Store, Want};
+use phantom_storage::{
+    Disk, Error, Failure, Holding, Kind, MemoryDisk, Object, ReplicaSet, Replicas, Stock, Store, Want,
+};
 use phantom_transport::{Address, Client, Network, Secret, Server};
 use tokio::sync::Semaphore;
 
@@ -43,12 +45,16 @@ fn piece(number: u64) -> Bytes {
 }
 
 async fn upload(from: &Node, to: &[&Node]) -> Result<(), Failure> {
-    let holders: Vec<_> = to.iter().map(|node| node.address.clone()).collect();
+    let holders = ReplicaSet::new(to.iter().map(|node| node.address.clone()).collect(), to.len()).unwrap();
     let upload = from.replicas.upload(0);
     for number in (0..PIECES.into()).rev() {
         upload.add(SNAPSHOT.blob(0, number), piece(number), &holders).await?;
     }
-    upload.finish().await
+    let synced = upload.finish().await?;
+    let whole = Stock::from_iter([Holding { object: SNAPSHOT, shard: 0, pieces: PIECES }]);
+    assert_eq!(synced.by_node().len(), to.len());
+    assert!(synced.by_node().iter().all(|(node, stock)| holders.contains(node) && *stock == whole));
+    Ok(())
 }
 
 async fn assert_whole_after_power_loss(node: &Node) {

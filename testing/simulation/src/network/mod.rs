@@ -259,7 +259,9 @@ impl State {
     fn write(&mut self, id: PipeId, bytes: &[u8]) {
         self.sent_bytes += bytes.len() as u64;
         for frame in self.pipe(id).framing.split(bytes) {
-            self.send(id, Packet::Data(frame.clone()));
+            // On a slow connection a large frame arrives bit by bit, or its reader would take that for silence.
+            let most = self.connection_bandwidth.map_or(usize::MAX, |bytes_a_second| bytes_a_second as usize);
+            frame.chunks(most).for_each(|chunk| self.send(id, Packet::Data(frame.slice_ref(chunk))));
             if self.carries_work(id) && self.pipe(id).framing.remember(frame, id.is_multiple_of(2)) {
                 let replay = self.random.random_bool(self.model.replay_probability);
                 let pick = self.random.random();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use phantom_simulation::Silence::{self, CutFromAll, CutFromOne, CutFromPeers, Paused};
-use phantom_simulation::{Cost, UNSAVED, cost_of_silence};
+use phantom_simulation::{Cost, Tally, UNSAVED, cost_of_silence, silence_beside_early_jobs};
 use rayon::prelude::*;
 
 /// Checks the cost of a silence in a load and in a pass, which it also gives without one.
@@ -45,4 +45,15 @@ fn work_ends_without_a_node_that_stays_silent_having_waited_no_longer_than_it_ha
     check(&[Paused, CutFromPeers, CutFromOne, CutFromAll], Duration::MAX, |cost, usual| {
         cost.restarts > 0 && cost.taken < 2 * UNSAVED + usual.taken * 3 / 2 + SLACK
     });
+}
+
+/// A seed that fails here replays with `--replay` and `--silences`.
+#[test]
+fn each_commit_is_on_two_machines_although_its_batch_began_while_the_load_waited_for_nodes() {
+    let run = |seed| silence_beside_early_jobs(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    let tally = (0..16).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    assert!(tally.get("batches that began while their load waited for a node") > 0, "{tally}");
+    for kind in ["Snapshot", "Output", "Checkpoint"] {
+        assert!(tally.get(&format!("commits compared with the disks: {kind}")) > 0, "{tally}");
+    }
 }

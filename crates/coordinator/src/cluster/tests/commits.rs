@@ -148,7 +148,11 @@ fn a_full_disk_is_avoided_and_only_full_disks_everywhere_fail_a_job() {
     rig.fail(0, Fault::Disk(address(1), "the disk is full".into()));
     rig.wait(1);
     let replicas = |rig: &Rig| {
-        rig.pass().1.into_values().flat_map(|order| order.routes).flat_map(|route| route.replicas)
+        rig.pass()
+            .1
+            .into_values()
+            .flat_map(|order| order.routes)
+            .flat_map(|route| route.replicas().unwrap().to_vec())
     };
     assert!(replicas(&rig).all(|replica| replica != address(1)));
     rig.wait(1);

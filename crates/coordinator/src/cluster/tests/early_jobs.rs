@@ -430,3 +430,24 @@ fn only_the_loader_and_the_operator_are_told_why_an_awaited_load_failed() {
         assert_eq!([1, 2, 3].map(is_told), [true, loader.is_some(), false]);
     }
 }
+
+#[test]
+fn a_job_beside_its_load_stores_two_copies_although_the_load_waits_for_silent_nodes() {
+    for silent in [1..2, 1..3] {
+        let mut rig = Rig::loading(6);
+        rig.store_topology(0..6);
+        rig.wait(120);
+        let load = rig.latest_load().0;
+        rig.hush(silent.clone(), 10);
+        rig.submit_to("h", vec![lone(0, "ann")], 0);
+        rig.wait(1);
+        let (run, orders) = rig.pass();
+        assert!(orders.keys().all(|node| !silent.contains(node)));
+        rig.finish();
+        rig.hush(0..0, 1);
+        assert_eq!(rig.latest_load().0, load);
+        rig.end_load(0..6);
+        assert_eq!(rig.job(1).state, JobState::Done);
+        rig.assert_credits_only_the_disks(run.output(0));
+    }
+}

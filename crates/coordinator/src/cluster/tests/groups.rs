@@ -42,7 +42,7 @@ impl Rig {
 }
 
 fn stores_on(members: &BTreeMap<usize, Pass>, node: usize) -> bool {
-    members.values().flat_map(|pass| &pass.routes).any(|route| route.replicas.contains(&address(node)))
+    members.values().flat_map(|pass| &pass.routes).any(|route| super::stores_on(route, node))
 }
 
 #[test]

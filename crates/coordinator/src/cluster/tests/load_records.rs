@@ -1,5 +1,7 @@
 //! A change of leader changes neither how a load comes out, nor what can be done to it.
 
+use super::history::restored;
+use super::proofs::unpack;
 use super::upgrades::some_file;
 use super::*;
 use crate::queries::snapshots;
@@ -66,13 +68,7 @@ fn a_load_outlasts_both_its_leader_and_its_client() {
         let mut rig = Rig::awaiting(&request);
         rig.hand_over();
         assert_eq!(rig.job(1).state, JobState::Queued);
-        for _ in 0..310 {
-            // As `resume_loads` does.
-            for request in rig.cluster.abandoned_loads() {
-                rig.ask_for_load(&request).unwrap();
-            }
-            rig.wait(1);
-        }
+        rig.resume_loads_for(310);
         assert_eq!(rig.job(1).state, JobState::Running);
         assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Done { .. }))));
     }
@@ -87,4 +83,100 @@ fn a_users_load_is_asked_for_again_as_that_users_so_that_its_paths_are_checked()
     rig.wait(100);
     let users = Vec::from_iter(rig.cluster.abandoned_loads().into_iter().map(|request| request.load.user));
     assert_eq!((listed(&rig), users), (1, vec![Some("ann".into())]));
+}
+
+impl Rig {
+    /// Lets so many seconds pass, in which the leader asks for loads as `resume_loads` does.
+    fn resume_loads_for(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            for request in self.cluster.abandoned_loads() {
+                if let Err(refusal) = self.ask_for_load(&request) {
+                    self.act(|cluster| cluster.note_refused_load(&request, &refusal));
+                }
+            }
+            self.wait(1);
+        }
+    }
+
+    fn has_snapshot(&self, name: &str) -> bool {
+        self.cluster.tables.snapshots.named(name).is_ok()
+    }
+}
+
+#[test]
+fn a_leader_does_not_go_on_unasked_with_files_that_have_changed() {
+    let (file, request) = some_file();
+    let mut rig = Rig::awaiting(&request);
+    std::fs::write(file.path(), "src,dst\n1,2\n2,3\n").unwrap();
+    rig.hand_over();
+    rig.resume_loads_for(70);
+    assert!(!rig.has_snapshot("h"));
+    assert!(rig.job(1).error.unwrap().contains("its files have changed"));
+}
+
+/// Each way in which an operator has a cluster go on from a catalogue that may lack the end of a load.
+const WAYS_BACK: [fn(&mut Rig); 2] = [
+    |rig| {
+        rig.cut_power(restored(rig.catalogue.clone(), 50), 51, config());
+        rig.rejoin(0..2);
+    },
+    |rig| {
+        rig.cut_power(rig.catalogue.clone(), 2, config());
+        rig.rejoin(0..1);
+        rig.wait(20);
+        rig.act(Cluster::accept_loss).unwrap();
+        rig.rejoin(1..2);
+    },
+];
+
+#[test]
+fn a_catalogue_that_has_gone_back_loads_nothing_unasked() {
+    for go_back in WAYS_BACK {
+        let (_file, request) = some_file();
+        let mut rig = Rig::awaiting(&request);
+        go_back(&mut rig);
+        rig.wait(1);
+        // The next leader knows it too.
+        rig.hand_over();
+        rig.resume_loads_for(310);
+        assert_eq!((rig.has_snapshot("h"), listed(&rig), rig.job(1).state), (false, 0, JobState::Failed));
+    }
+}
+
+#[test]
+fn its_jobs_may_have_been_answered_and_so_run_only_on_the_same_bytes() {
+    // The second has the size and the time of the first.
+    for (rows, state) in
+        [(None, JobState::Running), (Some("3,4\n"), JobState::Failed), (Some("1,2\n2,3\n"), JobState::Failed)]
+    {
+        for go_back in WAYS_BACK {
+            let folder = tempfile::tempdir().unwrap();
+            let request = unpack(folder.path(), "1,2\n", "monday");
+            let mut rig = Rig::awaiting(&request);
+            rows.into_iter().for_each(|rows| _ = unpack(folder.path(), rows, "monday"));
+            go_back(&mut rig);
+            rig.wait(1);
+            rig.ask_for_load(&request).unwrap();
+            assert_eq!((rig.has_snapshot("h"), rig.job(1).state), (true, state), "{rows:?}");
+        }
+    }
+}
+
+#[test]
+fn a_batch_for_an_interrupted_load_is_put_off_and_not_refused() {
+    let mut rig = Rig::awaiting(&load_request("own", "h", 1000, None));
+    rig.hand_over();
+    rig.loads_hang = true;
+    let submit = |rig: &mut Rig, user: Option<&str>| {
+        let submission = Submission {
+            graph: "h".into(),
+            user: user.map(String::from),
+            ..rig.submission(vec![lone(1, "ann")])
+        };
+        rig.act(|cluster| cluster.submit(submission))
+    };
+    assert_eq!(submit(&mut rig, None).unwrap_err().kind, api::ErrorKind::Unavailable);
+    assert_eq!(submit(&mut rig, Some("ann")).unwrap_err().kind, api::ErrorKind::NotFound);
+    rig.resume_loads_for(70);
+    assert!(submit(&mut rig, None).is_ok());
 }

@@ -77,6 +77,7 @@ mod sources;
 mod splits;
 mod stolen;
 mod stolen_nights;
+mod synced;
 mod tally;
 mod turns;
 mod upgrades;
@@ -131,6 +132,10 @@ fn address(node: usize) -> Address {
     format!("host{node}:1").into()
 }
 
+fn stores_on(route: &Route, node: usize) -> bool {
+    route.replicas().is_ok_and(|replicas| replicas.contains(&address(node)))
+}
+
 fn config() -> Config {
     let process = Process::default();
     let failure_timeout = Duration::from_secs(8);
@@ -179,6 +184,8 @@ struct Rig {
     now: Duration,
     memory: Option<u64>,
     sessions: Vec<SessionId>,
+    /// What each node last gave as its own.
+    addresses: BTreeMap<usize, Address>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
     milestones: BTreeMap<usize, phantom_protocol::Milestones>,
@@ -264,6 +271,7 @@ impl Rig {
             now,
             memory,
             sessions,
+            addresses: BTreeMap::new(),
             disks,
             stamps,
             milestones: BTreeMap::new(),
@@ -356,6 +364,7 @@ impl Rig {
     fn greet(&mut self, node: usize, hello: NodeHello) {
         let session = SessionId(self.sessions.iter().max().unwrap().0 + 1);
         self.sessions[node] = session;
+        self.addresses.insert(node, hello.address.clone());
         self.act(|cluster| cluster.hello(session, Hello::Node(hello)));
     }
 

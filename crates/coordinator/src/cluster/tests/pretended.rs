@@ -1,6 +1,7 @@
 //! What the rig's nodes do when they are given an order, and what they say of themselves.
 
 use phantom_protocol::{DiskState, Peers};
+use phantom_storage::{Synced, Want};
 
 use super::*;
 
@@ -13,7 +14,8 @@ impl Rig {
             Order::Load(run, load) if !self.loads_hang => return Some(self.finish_load(run, &load)),
             Order::Load(run, load) => drop(self.loads.entry(run).or_default().insert(node, load)),
             Order::CompleteLoad(run, copies) => {
-                let event = self.fetch(node, copies).map_or(Event::Loaded(None, None), Event::Failed);
+                let event =
+                    self.complete(node, run, &copies).map_or(Event::Loaded(None, None), Event::Failed);
                 return Some(Report::Run(run, event));
             }
             Order::Build(run, build) => {
@@ -86,7 +88,7 @@ impl Rig {
         None
     }
 
-    fn fetch(&mut self, node: usize, wants: Vec<phantom_storage::Want>) -> Option<Fault> {
+    fn fetch(&mut self, node: usize, wants: Vec<Want>) -> Option<Fault> {
         let mut fault = None;
         for want in wants {
             let copy = (want.object, want.shard);
@@ -133,12 +135,39 @@ impl Rig {
         (self.edges > 0).then_some(Census { mirrors, phantoms, ..census })
     }
 
+    /// The member that has these `routes` stores its part of an object, and says where that is synced.
     pub(super) fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
-        for (node, disk) in self.disks.iter_mut().enumerate() {
-            let address = address(node);
-            let here = routes.iter().filter(|route| route.replicas.contains(&address));
-            disk.extend(here.map(|route| ((object, route.shard), pieces)));
+        let mut synced = Synced::default();
+        for (&node, address) in &self.addresses {
+            let is_here = |route: &&Route| route.replicas().is_ok_and(|replicas| replicas.contains(address));
+            let shards = routes.iter().filter(is_here).map(|route| route.shard);
+            self.disks[node].extend(shards.clone().map(|shard| ((object, shard), pieces)));
+            let mut holdings =
+                shards.map(|shard| Holding { object, shard, pieces: pieces.count_ones() }).peekable();
+            if holdings.peek().is_some() {
+                synced.add(address.clone(), holdings);
+            }
         }
+        let run = RunId(object.run);
+        let member = |route: &Route| {
+            let group = &self.cluster.runs.get(run)?.group;
+            let rank = group.peers(0).ranks[route.shard as usize];
+            self.cluster.members.roster().session_of(group.nodes()[rank as usize])
+        };
+        if let Some(session) = routes.first().and_then(member) {
+            self.cluster.hear(session, Report::Run(run, Event::Synced(synced, self.version(run))));
+        }
+    }
+
+    /// A member of a load makes its `copies` whole, and says so.
+    pub(super) fn complete(&mut self, node: usize, run: RunId, copies: &[Want]) -> Option<Fault> {
+        let fault = self.fetch(node, copies.to_vec());
+        let mut synced = Synced::default();
+        let holdings =
+            copies.iter().map(|&Want { object, shard, pieces, .. }| Holding { object, shard, pieces });
+        synced.add(address(node), holdings.filter(|_| fault.is_none()));
+        self.cluster.hear(self.sessions[node], Report::Run(run, Event::Synced(synced, self.version(run))));
+        fault
     }
 
     pub(super) fn vitals(&self, node: usize) -> Vitals {

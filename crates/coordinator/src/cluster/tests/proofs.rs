@@ -6,7 +6,7 @@ use std::path::Path;
 use super::*;
 
 /// Unpacks an archive with fixed times into a `folder`, and returns a request with this `key` to load it as `h`.
-fn unpack(folder: &Path, rows: &str, key: &str) -> Request {
+pub(super) fn unpack(folder: &Path, rows: &str, key: &str) -> Request {
     let [draft, path] = ["draft", "edges.csv"].map(|name| folder.join(name));
     fs::write(&draft, rows).unwrap();
     fs::File::open(&draft).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();

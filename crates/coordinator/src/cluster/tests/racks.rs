@@ -64,7 +64,7 @@ fn status_names_the_last_rack_and_a_running_pass_stores_in_two_as_soon_as_there_
     rig.wait(1);
     let in_first_rack = |replica: &&Address| (0..3).any(|node| **replica == address(node));
     for route in rig.pass().1.values().flat_map(|order| &order.routes) {
-        assert_eq!(route.replicas.iter().filter(in_first_rack).count(), 1);
+        assert_eq!(route.replicas().unwrap().iter().filter(in_first_rack).count(), 1);
     }
     rig.finish();
     rig.wait(5);

@@ -32,7 +32,7 @@ fn a_pass_resumes_without_a_slow_node_which_works_again_once_it_has_recovered() 
     assert_eq!(rig.members_of_pass(), [0, 2, 3]);
     assert_eq!(rig.job(1).resumed_from, [3]);
     for route in rig.pass().1.values().flat_map(|pass| &pass.routes) {
-        assert!(!route.replicas.contains(&address(1)));
+        assert!(!stores_on(route, 1));
         assert_ne!(route.sources[0], address(1));
     }
     rig.finish();

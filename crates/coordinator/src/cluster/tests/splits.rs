@@ -18,7 +18,7 @@ impl Rig {
         let split = StoredSplit { pieces: 2, bytes: 500, ..StoredSplit::empty(run, 0) };
         let route = Route { shard: 0, ..orders[&0].routes[0].clone() };
         self.store(split.object(), 0b11, std::slice::from_ref(&route));
-        self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas)));
+        self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas().unwrap().to_vec())));
         self.wait(1);
         split.object()
     }
@@ -52,8 +52,8 @@ impl Rig {
         for (&node, order) in &orders {
             for want in &order.copies {
                 assert!(self.nodes_with(want.object).iter().any(|&it| want.holders.contains(&address(it))));
-                self.disks[node].insert((want.object, 0), 0b11);
             }
+            assert!(self.complete(node, run, &order.copies).is_none());
             let report = self.finish_load(run, order);
             self.tell(node, report);
         }

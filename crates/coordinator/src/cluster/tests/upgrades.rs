@@ -1,4 +1,4 @@
-//! Jobs whose input was first surveyed by another release.
+//! Jobs whose input was first surveyed, or whose result was computed, by another release.
 
 use tempfile::NamedTempFile;
 
@@ -105,5 +105,80 @@ fn other_readers_take_over_a_batch_for_a_rerun_only_if_none_of_it_has_been_answe
             refusal.map(|error| error.message.contains("another release")),
             has_answer.then_some(true)
         );
+    }
+}
+
+impl Rig {
+    /// Changes the leader, and the record of each job that it finds.
+    fn upgrade_jobs(&mut self, earlier: impl Fn(&mut Value)) {
+        for (_, value) in self.catalogue.iter_mut().filter(|(name, _)| name.starts_with("job/")) {
+            let mut job: Value = serde_json::from_slice(value).unwrap();
+            earlier(&mut job);
+            *value = serde_json::to_vec(&job).unwrap().into();
+        }
+        self.hand_over();
+    }
+
+    fn columns_of(&self, id: u64) -> Option<Vec<String>> {
+        let line = self.cluster.tables.jobs[JobId(id)].line_of_result();
+        line.columns(config().algorithms).map(|columns| columns.to_vec())
+    }
+}
+
+#[test]
+fn a_result_keeps_its_columns_and_can_be_used_although_its_job_would_now_be_refused() {
+    for has_stored_names in [true, false] {
+        let mut rig = Rig::new(2, None);
+        rig.submit(vec![json!({"name": "near", "algorithm": "bfs", "sources": [1], "paths": true})]);
+        rig.finish();
+        rig.upgrade_jobs(|job| {
+            job["line"]["a_field_that_is_gone"] = true.into();
+            match has_stored_names {
+                true => job["line"]["algorithm"] = "one_that_is_gone".into(),
+                false => _ = job.as_object_mut().unwrap().remove("columns").unwrap(),
+            }
+        });
+        assert_eq!(rig.columns_of(1).unwrap(), ["distance", "parent"]);
+        rig.submit(vec![
+            json!({"name": "next", "algorithm": "cc", "uses": {"near": 1}, "where": "near.distance < 2"}),
+        ]);
+        assert_eq!(rig.pass().1[&0].jobs[0].used[0].columns[..], ["distance", "parent"]);
+    }
+}
+
+#[test]
+fn a_result_that_was_stored_without_its_names_gets_those_that_its_release_gave_it() {
+    let degrees = "in_degree out_degree in_rows out_rows";
+    let cases = [
+        (json!({"algorithm": "summary", "by": "a", "values": {"z": "sum(b -- in cents)", "y": "?"}}), "y z"),
+        (json!({"algorithm": "aggregate", "values": {"total": "sum(b)"}}), "total"),
+        (json!({"algorithm": "rows", "keep": ["z", "b"], "values": {"a": "1"}}), "src dst z b a"),
+        (json!({"algorithm": "bfs", "paths": null}), "distance"),
+        (json!({"algorithm": "sssp", "paths": true, "weight": "b"}), "distance parent"),
+        (json!({"algorithm": "temporal_reach", "paths": true, "time": "t"}), "time parent"),
+        (json!({"algorithm": "cycles", "members": true}), "length origin"),
+        (json!({"algorithm": "cycles", "paths": true, "time": "t"}), "time length payer"),
+        (json!({"algorithm": "cycles", "paths": true, "time": null}), "length payer"),
+        (json!({"algorithm": "degree"}), degrees),
+        (json!({"algorithm": "degree", "weight": "b"}), &format!("{degrees} in_sum out_sum")),
+        (json!({"algorithm": "kcore", "k": 2}), ""),
+        (json!({"algorithm": "kcore"}), "core"),
+        (json!({"algorithm": "leiden"}), "community label"),
+        (json!({"algorithm": "communities"}), "community"),
+        (json!({"algorithm": "triangles"}), "triangles lcc"),
+        (json!({"algorithm": "betweenness"}), "score"),
+        (json!({"algorithm": "pagerank"}), "rank"),
+        (json!({"algorithm": "scc"}), "component"),
+    ];
+    let mut rig = Rig::new(2, None);
+    rig.submit(vec![lone(0, "ann")]);
+    rig.finish();
+    for (line, names) in cases {
+        rig.upgrade_jobs(|job| {
+            job["line"] = line.clone();
+            job["line"]["a_field_that_is_gone"] = true.into();
+            job.as_object_mut().unwrap().remove("columns");
+        });
+        assert_eq!(rig.columns_of(1).unwrap().join(" "), names, "{line}");
     }
 }

@@ -71,3 +71,26 @@ fn the_side_that_works_is_not_interrupted_while_a_wide_cut_heals() {
         assert!(rig.job(1).resumed_from.is_empty(), "{first:?}");
     }
 }
+
+#[test]
+fn a_late_probe_does_not_cost_the_checkpoint_that_the_working_side_has_made() {
+    let mut rig = Rig::new(8, None);
+    rig.label(&[0, 0, 0, 0, 1, 1, 1, 1]);
+    rig.wait(30);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    let cut = |rig: &mut Rig, (from, to)| rig.tell(from, Report::Probed(address(to), false));
+    // The survey lacks one probe, so the first rack seems the smaller side.
+    for link in [(0, 4), (0, 5), (0, 6), (0, 7), (1, 4), (2, 4), (3, 5), (3, 6)] {
+        cut(&mut rig, link);
+    }
+    rig.wait(5);
+    assert_eq!(ring(&rig), [4, 5, 6, 7]);
+    rig.checkpoint(5, 4..8);
+    assert_eq!(rig.job(1).checkpointed_superstep, Some(5));
+    let restarts = rig.job(1).resumed_from.len();
+
+    cut(&mut rig, (3, 4));
+    rig.wait(5);
+    assert_eq!(rig.job(1).state, JobState::Running);
+    assert!(rig.job(1).resumed_from[restarts..].iter().all(|&superstep| superstep == 5), "it began anew");
+}

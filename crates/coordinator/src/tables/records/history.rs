@@ -20,6 +20,18 @@ pub struct RootRecord {
     /// See [`Milestones::first_use`].
     #[serde(default = "long_ago")]
     pub first_use: Option<u64>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub gone_back: Option<GoneBack>,
+}
+
+/// The latest point at which the operator had the cluster go on from a catalogue that may lack confirmed writes. Whatever was open
+/// then may have ended in one of those.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct GoneBack {
+    /// The term that went on.
+    pub term: Term,
+    /// The highest id of a batch so far.
+    pub batch: u64,
 }
 
 fn long_ago() -> Option<u64> {

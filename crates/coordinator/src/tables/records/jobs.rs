@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::ops::Range;
+use std::sync::Arc;
 
 use phantom_api::{BatchId, BatchTimeline, JobId};
 use phantom_format::jobs::Share;
@@ -130,6 +131,9 @@ pub struct JobRecord {
     pub resumed_from: Vec<u64>,
     /// When and how it ended.
     pub end: Option<(u64, End)>,
+    /// The names of its result's columns beside `id`, if it is done. They are those of the build that computed it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub columns: Option<Arc<[String]>>,
     /// The cluster's [uptime](crate::context::Context::uptime) then, from which its result's age is counted.
     #[serde(default)]
     pub uptime_at_end: u64,
@@ -181,11 +185,17 @@ impl JobRecord {
             checkpointed_superstep: None,
             resumed_from: Vec::new(),
             end: None,
+            columns: None,
             uptime_at_end: 0,
             former: None,
             failed_rerun: None,
             answered_at: None,
         }
+    }
+
+    /// Its line for whoever reads its result. If it is done, that has the stored [columns](JobLine::columns), and is not judged again.
+    pub fn line_of_result(&self) -> JobLine {
+        self.columns.clone().map_or_else(|| self.line.clone(), |columns| self.line.with_columns(columns))
     }
 
     /// Itself and its [former](Self::former) self, each of which keeps data and counts in quotas.
