@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use phantom_simulation::Silence::{self, CutFromAll, CutFromOne, CutFromPeers, Paused};
-use phantom_simulation::{Cost, UNSAVED, cost_of_silence, silent_node_is_drained};
+use phantom_simulation::{
+    Cost, Tally, UNSAVED, cost_of_silence, silence_beside_early_jobs, silent_node_is_drained,
+};
 use rayon::prelude::*;
 
 /// Checks the cost of a silence in a load and in a pass, which it also gives without one.
@@ -52,4 +54,15 @@ fn a_silent_node_can_be_drained_while_a_load_waits_for_it() {
     [Paused, CutFromPeers].into_par_iter().for_each(|silence| {
         silent_node_is_drained(silence, 0).unwrap_or_else(|error| panic!("{silence:?}: {error:#}"));
     });
+}
+
+/// A seed that fails here replays with `--replay` and `--silences`.
+#[test]
+fn each_commit_is_on_two_machines_although_its_batch_began_while_the_load_waited_for_nodes() {
+    let run = |seed| silence_beside_early_jobs(seed).unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    let tally = (0..16).into_par_iter().map(run).reduce(Tally::default, Tally::merge);
+    assert!(tally.get("batches that began while their load waited for a node") > 0, "{tally}");
+    for kind in ["Snapshot", "Output", "Checkpoint"] {
+        assert!(tally.get(&format!("commits compared with the disks: {kind}")) > 0, "{tally}");
+    }
 }

@@ -78,6 +78,7 @@ mod sources;
 mod splits;
 mod stolen;
 mod stolen_nights;
+mod synced;
 mod tally;
 mod turns;
 mod upgrades;
@@ -132,6 +133,10 @@ fn address(node: usize) -> Address {
     format!("host{node}:1").into()
 }
 
+fn stores_on(route: &Route, node: usize) -> bool {
+    route.replicas().is_ok_and(|replicas| replicas.contains(&address(node)))
+}
+
 fn config() -> Config {
     let process = Process::default();
     let failure_timeout = Duration::from_secs(8);
@@ -180,6 +185,8 @@ struct Rig {
     now: Duration,
     memory: Option<u64>,
     sessions: Vec<SessionId>,
+    /// What each node last gave as its own.
+    addresses: BTreeMap<usize, Address>,
     disks: Vec<Disk>,
     stamps: Vec<Option<RunId>>,
     milestones: BTreeMap<usize, phantom_protocol::Milestones>,
@@ -265,6 +272,7 @@ impl Rig {
             now,
             memory,
             sessions,
+            addresses: BTreeMap::new(),
             disks,
             stamps,
             milestones: BTreeMap::new(),
@@ -357,6 +365,7 @@ impl Rig {
     fn greet(&mut self, node: usize, hello: NodeHello) {
         let session = SessionId(self.sessions.iter().max().unwrap().0 + 1);
         self.sessions[node] = session;
+        self.addresses.insert(node, hello.address.clone());
         self.act(|cluster| cluster.hello(session, Hello::Node(hello)));
     }
 
