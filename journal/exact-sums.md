@@ -3,6 +3,8 @@
 1,000 accounts each took four payments of `DECIMAL(18,2)` that add up to 10,000.00. A job that asked `degree` who took 10,000 or more found 993,
 because each term was made a double before it was added. `max` of a timestamp or of a long decimal failed, and `sum(amount) / count(*)` did not parse.
 
+Floats, deviations and amounts in text have [changed since](totals-in-any-order.md).
+
 ## How a sum is kept
 
 | design | outcome |

@@ -10,7 +10,7 @@
 
 **Fix.** The exception is gone. A number of over 15 digits is a float only if it is that float's shortest spelling, or that float rounded to its places. All that Java 17 printed without an exponent for 600,000 random doubles were.
 
-**Test.** `a_number_of_many_places_is_rounded_only_when_asked` in `crates/tables/tests/tables/numbers.rs`.
+**Test.** `an_amount_loses_no_digit` in `crates/tables/tests/tables/amounts.rs`, since such a number is now [a decimal](totals-depend-on-order.md).
 
 **Cost.** Each such number is printed once to check it. Floats that were printed loosely need `--type COLUMN=float`.
 

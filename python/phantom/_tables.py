@@ -3,6 +3,7 @@
 import json
 import numbers
 import sys
+from array import array
 from collections import Counter, deque
 from collections.abc import Callable, Iterable, Iterator, KeysView, Mapping, Sequence, ValuesView
 from datetime import date, datetime, time, timedelta
@@ -88,6 +89,15 @@ def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:
     return columns
 
 
+def _may_mark_missing(kind: type) -> bool:
+    is_fractional = issubclass(kind, numbers.Real | Decimal) and not issubclass(kind, numbers.Integral)
+    return is_fractional or kind.__name__ in ("NAType", "NaTType")
+
+
+def _is_missing(mark: Any) -> bool:
+    return type(mark).__name__ == "NAType" or bool(mark != mark)
+
+
 def _exact_column(values: Any) -> Any:
     """A column that Arrow reads whole. Of a list of times it would keep microseconds, or only the days."""
     if _is_a(values, "polars", "Series"):
@@ -97,14 +107,17 @@ def _exact_column(values: Any) -> Any:
             if values.dtype == sys.modules["polars"].Object
             else values.to_arrow()
         )
-    if isinstance(values, Iterator | KeysView | ValuesView | deque):
+    if isinstance(values, Iterator | KeysView | ValuesView | deque | array):
         values = list(values)
+    if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
+        return pa.array(values, from_pandas=True)
     if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
         return values
     types = set(map(type, values))
-    # pandas' missing time passes for a `datetime`, and is the year 1 to Arrow.
-    if "pandas" in sys.modules and type(missing := sys.modules["pandas"].NaT) in types:
-        return _exact_column([None if it is missing else it for it in values])
+    # To Arrow, pandas' NaN would be above every number, and its NaT the year 1.
+    marks = set(filter(_may_mark_missing, types))
+    if marks and any(type(it) in marks and _is_missing(it) for it in values):
+        return _exact_column([None if type(it) in marks and _is_missing(it) else it for it in values])
     # Arrow drops the fraction of such a float among integers.
     if "numpy" in sys.modules and (half := sys.modules["numpy"].float16) in types and len(types) > 1:
         return [float(it) if type(it) is half else it for it in values]

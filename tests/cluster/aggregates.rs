@@ -89,15 +89,14 @@ fn a_mistake_in_an_aggregate_fails_it_alone_and_is_named() -> Result<()> {
         (around("sum(other.region < self.region)"), "only in = or <>"),
         (around("sum(other.c.rank = self.region)"), "cannot be compared"),
         (json!({"algorithm": "aggregate", "values": {"id": "count(*)"}}), "cannot name a column"),
-        (json!({"algorithm": "summary", "by": "risk", "values": {"n": "count(*)"}}), "a float cannot"),
         (
             json!({"algorithm": "summary", "uses": {"r": "j0"}, "by": "r.rank", "values": {"n": "count(*)"}}),
-            "a float",
+            "a float cannot",
         ),
         (json!({"algorithm": "cc", "stop_where": "risk > 0"}), "takes none"),
         (json!({"algorithm": "bfs", "sources": [0], "missing_sources": "ignore"}), r#""fail" or "skip""#),
     ];
-    fixture.submit("g", &jobs.clone().map(|(job, _)| job))?.arg("--wait").fail(&["11 of 12 jobs"])?;
+    fixture.submit("g", &jobs.clone().map(|(job, _)| job))?.arg("--wait").fail(&["10 of 11 jobs"])?;
     for (status, (job, clue)) in fixture.cluster.jobs()?.iter().zip(jobs) {
         ensure!(status.error.as_deref().unwrap_or_default().contains(clue), "{job}: {status:?}");
     }

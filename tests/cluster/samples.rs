@@ -63,7 +63,7 @@ impl Sample {
             move |id: &Id| if listed.contains(id) { value(id) } else { Value::Null }
         };
         Graph::from_ids(&self.listed, &self.edges)
-            .with_column("risk", column(|id| risk(id).map_or(Value::Null, Value::Float)))
+            .with_column("risk", column(|id| risk(id).map_or(Value::Null, |risk| Value::Exact(risk, None))))
             .with_column("region", column(|id| region(id).into()))
             .with_column("age", column(|id| Value::Int(age(id))))
     }

@@ -6,7 +6,7 @@
 
 use phantom_engine::{Direction, EdgeRuns, Error, Graph, Needs, Over, Result};
 use phantom_filter::Quantity;
-use phantom_format::jobs::{Measure, Numbers, OverRows, Totals};
+use phantom_format::jobs::{Measure, Numbers, OverRows, Packed, Totals};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
@@ -66,7 +66,32 @@ impl SharedAlgorithm for Aggregate {
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
-        let [job @ Self { values, direction, over, .. }] = jobs else { unreachable!("it has one lane") };
+        let [job] = jobs else { unreachable!("it has one lane") };
+        match job.values.has_wide_totals() {
+            true => job.run_in::<{ Totals::WIDE }>(graph).await,
+            false => job.run_in::<{ Totals::NARROW }>(graph).await,
+        }
+    }
+
+    fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
+        let job = &jobs[0].job;
+        let words = job.measures().iter().map(Measure::most_words).max().unwrap_or(0);
+        job.values.needs(match job.values.has_wide_totals() {
+            true => Needs::of_gathering::<Packed<{ Totals::WIDE }>>(words),
+            false => Needs::of_gathering::<Packed<{ Totals::NARROW }>>(words),
+        })
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        let flows = if self.direction == Direction::Both { 2.0 } else { 1.0 };
+        2.0 + 3.0 * flows * self.values.count_measures() as f64
+    }
+}
+
+impl Aggregate {
+    /// Runs it with totals of so many words.
+    async fn run_in<const WORDS: usize>(&self, graph: &mut Graph) -> Result<()> {
+        let Self { values, direction, over } = self;
         if graph.reads_stored_rows() {
             let output = values.output_readings(graph).await?;
             graph.answer(0, output).await;
@@ -74,7 +99,7 @@ impl SharedAlgorithm for Aggregate {
         }
         let vertices = graph.vertices();
         let mut kept = Vec::new();
-        for (number, measure) in job.measures().iter().enumerate() {
+        for (number, measure) in self.measures().iter().enumerate() {
             if !graph.is_open(0) {
                 return Ok(());
             }
@@ -84,14 +109,18 @@ impl SharedAlgorithm for Aggregate {
             let combiner =
                 combiner.transpose().map_err(|error| Error::Failed(error.in_measure(&measure.text)))?;
             let (kind, width) = (values.fold(number, &readings), readings.numbers().words());
-            let fold = |EdgeRuns { records, ends }: EdgeRuns, totals: &mut Vec<Totals>| {
+            let fold = |EdgeRuns { records, ends }: EdgeRuns, totals: &mut Vec<Packed<WORDS>>| {
                 let (Some(combiner), Some(&edges)) = (&combiner, ends.last()) else { return };
                 let numbers =
                     combiner.numbers(records, edges as usize, |_| unreachable!("it has no edge column"));
                 let numbers = numbers.expect("only an edge column can fail");
                 let mut start = 0;
                 let runs = ends.iter().map(|&end| std::mem::replace(&mut start, end as usize)..end as usize);
-                totals.extend(runs.map(|run| Totals::of(kind, &numbers[width * run.start..width * run.end])));
+                totals.extend(
+                    runs.map(|run| {
+                        Packed::from(Totals::of(kind, &numbers[width * run.start..width * run.end]))
+                    }),
+                );
             };
             let totals = graph.gather(*direction, *over, &readings, fold).await?;
             kept.push(values.finish(graph, number, &vertices, &totals).await?);
@@ -99,16 +128,5 @@ impl SharedAlgorithm for Aggregate {
         let output = values.output(graph, &vertices, &kept, None).await?;
         graph.answer(0, output).await;
         Ok(())
-    }
-
-    fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
-        let job = &jobs[0].job;
-        let words = job.measures().iter().map(Measure::most_words).max().unwrap_or(0);
-        job.values.needs(Needs::of_gathering::<Totals>(words))
-    }
-
-    fn sweeps(&self, _: usize) -> f64 {
-        let flows = if self.direction == Direction::Both { 2.0 } else { 1.0 };
-        2.0 + 3.0 * flows * self.values.count_measures() as f64
     }
 }

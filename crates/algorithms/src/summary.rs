@@ -4,7 +4,7 @@
 //! *leader*. Only heads send it their totals and read its own, so a group costs one message for each shard that it is in.
 
 use phantom_engine::{Cost, Field, Graph, Members, Needs, Result, VertexSet, least_of_groups};
-use phantom_format::jobs::{Measure, Measured, Numbers, Purpose, Totals, Wanted};
+use phantom_format::jobs::{Measure, Measured, Numbers, Packed, Purpose, Totals, Wanted};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm};
@@ -46,7 +46,35 @@ impl SharedAlgorithm for Summary {
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
-        let [Self { values, one_row, .. }] = jobs else { unreachable!("it has one lane") };
+        let [job] = jobs else { unreachable!("it has one lane") };
+        match job.values.has_wide_totals() {
+            true => job.run_in::<{ Totals::WIDE }>(graph).await,
+            false => job.run_in::<{ Totals::NARROW }>(graph).await,
+        }
+    }
+
+    fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
+        let Self { values, one_row, .. } = &jobs[0].job;
+        let (grouping, words) = match values.has_wide_totals() {
+            true => (Needs::of_grouping::<Packed<{ Totals::WIDE }>>(), Totals::WIDE),
+            false => (Needs::of_grouping::<Packed<{ Totals::NARROW }>>(), Totals::NARROW),
+        };
+        let totals = Cost::bytes(size_of::<u64>() * words) * if *one_row { 1 } else { 2 };
+        values.needs(Needs {
+            state: grouping.state + totals + Cost::bytes(size_of::<u32>()) + Cost::bits(3),
+            ..grouping
+        })
+    }
+
+    fn sweeps(&self, _: usize) -> f64 {
+        2.0 + 2.0 * self.values.count_measures() as f64
+    }
+}
+
+impl Summary {
+    /// Runs it with totals of so many words.
+    async fn run_in<const WORDS: usize>(&self, graph: &mut Graph) -> Result<()> {
+        let Self { values, one_row, .. } = self;
         let keys = graph.readings(values.count_measures());
         let [members, heads] = [(); 2].map(|()| graph.set());
         let head = graph.field();
@@ -65,12 +93,13 @@ impl SharedAlgorithm for Summary {
             }
             let readings = graph.readings(measure);
             let fold = values.fold(measure, &readings);
-            let totals = graph.field::<Totals>();
+            let totals = graph.field::<Packed<WORDS>>();
             graph.shard_map(&members, |shard| {
                 let record = readings.in_shard(shard);
                 for index in shard.indices() {
                     let own = Totals::of(fold, record(index));
-                    totals.update(shard.at(head.get(shard.at(index))), |so_far| so_far.plus(own));
+                    totals
+                        .update(shard.at(head.get(shard.at(index))), |so_far| own.plus(so_far.into()).into());
                 }
             });
             graph.send_to(&others, |v| (leader.get(v), totals.get(v)), &totals).await?;
@@ -85,20 +114,6 @@ impl SharedAlgorithm for Summary {
             values.output(graph, if *one_row { &heads } else { &members }, &kept, Some(&head)).await?;
         graph.answer(0, output).await;
         Ok(())
-    }
-
-    fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
-        let Self { values, one_row, .. } = &jobs[0].job;
-        let grouping = Needs::of_grouping::<Totals>();
-        let totals = Cost::bytes(size_of::<Totals>()) * if *one_row { 1 } else { 2 };
-        values.needs(Needs {
-            state: grouping.state + totals + Cost::bytes(size_of::<u32>()) + Cost::bits(3),
-            ..grouping
-        })
-    }
-
-    fn sweeps(&self, _: usize) -> f64 {
-        2.0 + 2.0 * self.values.count_measures() as f64
     }
 }
 

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use phantom_engine::{Cost, Error, Field, Graph, Members, Needs, Or, Output, Readings, Result, Vertices};
 use phantom_filter::{Calculation, Call, Quantity};
 use phantom_format::graph::PartColumn;
-use phantom_format::jobs::{Cell, Fold, Function, Measure, Numbers, Purpose, Totals};
+use phantom_format::jobs::{Cell, Fold, Function, Measure, Numbers, Packed, Purpose, Totals};
 use serde::Deserialize;
 
 pub const MOST_VALUES: usize = 32;
@@ -41,7 +41,7 @@ pub struct Argument {
 /// Functions with the same family can share a measure.
 fn family(function: Function) -> Purpose {
     match function.purpose() {
-        Purpose::Presence | Purpose::Number => Purpose::Sum,
+        Purpose::Presence => Purpose::Sum,
         other => other,
     }
 }
@@ -50,7 +50,7 @@ impl Argument {
     /// That of the function which wants the most.
     pub fn purpose(&self) -> Purpose {
         let is_wanted = |&purpose: &Purpose| self.functions.iter().any(|it| it.purpose() == purpose);
-        let purposes = [Purpose::Extreme, Purpose::Spread, Purpose::Sum, Purpose::Number];
+        let purposes = [Purpose::Extreme, Purpose::Spread, Purpose::Sum];
         purposes.into_iter().find(is_wanted).unwrap_or(Purpose::Presence)
     }
 
@@ -158,6 +158,11 @@ impl Values {
         Fold::of(self.arguments[measure].purpose(), readings.numbers())
     }
 
+    /// Whether the totals of some measure take [more words](Totals::WIDE) than usual.
+    pub fn has_wide_totals(&self) -> bool {
+        self.arguments.iter().any(|argument| argument.purpose() == Purpose::Spread)
+    }
+
     /// What it takes to hold the functions' words and to pack the columns, beside what `finding` the totals takes.
     pub fn needs(&self, finding: Needs) -> Needs {
         let words: usize = self.arguments.iter().map(|it| Function::words_of(&it.functions)).sum();
@@ -175,18 +180,18 @@ impl Values {
     }
 
     /// Keeps the words of each function of a measure, from the totals of some rows.
-    pub async fn finish(
+    pub async fn finish<const WORDS: usize>(
         &self,
         graph: &mut Graph,
         measure: usize,
         rows: &Vertices,
-        totals: &Field<Totals>,
+        totals: &Field<Packed<WORDS>>,
     ) -> Result<Vec<Field<u64>>> {
         let argument @ Argument { text, functions } = &self.arguments[measure];
         let numbers = graph.readings(measure).numbers();
         let fields = Vec::from_iter((0..Function::words_of(functions)).map(|_| graph.field()));
         let overflows = graph.reduce(rows, |v| {
-            let totals = totals.get(v);
+            let totals = Totals::from(totals.get(v));
             let mut fields = fields.iter();
             for function in functions {
                 let cell = function.of(totals, numbers);

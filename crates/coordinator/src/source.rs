@@ -169,10 +169,6 @@ pub fn input(files: Files) -> Result<Input, String> {
         closed,
         keeps_links,
     } = files;
-    let types = types.into_iter().map(|(column, kind)| match kind.parse() {
-        Ok(kind) => Ok((column, kind)),
-        Err(error) => Err(format!("column {column}: {error}")),
-    });
     let notation = Notation { decimal_comma, date_order: date_order.map(|order| order.parse()).transpose()? };
     let edge_tables = edge_tables.into_iter().map(|table| SpecTable {
         paths: table.path,
@@ -186,7 +182,7 @@ pub fn input(files: Files) -> Result<Input, String> {
         ids: vec![(table.id, table.prefix)],
         ..SpecTable::default()
     });
-    Ok(Input {
+    let mut input = Input {
         spec: edge_tables.chain(vertex_tables).collect(),
         edges,
         vertices,
@@ -197,7 +193,8 @@ pub fn input(files: Files) -> Result<Input, String> {
         edge_columns,
         undirected,
         string_ids,
-        types: types.collect::<Result<_, _>>()?,
+        types: BTreeMap::new(),
+        decimals: BTreeMap::new(),
         missing_header: missing_header.map(|choice| choice.parse()).transpose()?,
         text: TextOptions { header, delimiter, comment, quote, escape, nulls, notation },
         allow_empty,
@@ -211,7 +208,9 @@ pub fn input(files: Files) -> Result<Input, String> {
         keeps_links,
         wants_contents: false,
         pinned: BTreeMap::new(),
-    })
+    };
+    types.into_iter().try_for_each(|(column, name)| input.choose_type(column, &name))?;
+    Ok(input)
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! How several values become one, in a mailbox or in a reduction.
 
 use bytemuck::{Pod, Zeroable};
-use phantom_format::jobs::Totals;
+use phantom_format::jobs::{Packed, Totals};
 use phantom_layout::Address;
 
 /// A value of which several are merged into one, anywhere on their way and in any order.
@@ -56,12 +56,12 @@ impl<M: Merge, const N: usize> Merge for [M; N] {
     }
 }
 
-impl Merge for Totals {
+impl<const WORDS: usize> Merge for Packed<WORDS> {
     const NOTHING: Self = Self::NOTHING;
 
     #[inline]
     fn merge(self, other: Self) -> Self {
-        self.plus(other)
+        Totals::from(self).plus(other.into()).into()
     }
 }
 

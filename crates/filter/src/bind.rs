@@ -15,7 +15,7 @@ use super::members::{Members, has_string};
 use super::operand::{List, Literal, Operand, field_named};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
-use super::{padding, uuids};
+use super::{categories, padding, uuids};
 
 /// A condition whose literals have their columns' types. Columns are named.
 #[derive(Debug)]
@@ -35,9 +35,10 @@ pub enum Test {
     /// Compares a column of integers, booleans, dates or timestamps with one of its own values.
     CompareInt(String, Operator, i64),
     CompareFloat(String, Operator, f64),
-    /// Compares text or bytes. If the string is a date, its time is given too.
-    CompareString(String, Operator, Vec<u8>, Option<i64>),
-    CompareColumns(String, Operator, String),
+    /// Compares text or bytes. If the string is a date, its time is given too. The last says whether the column holds ids.
+    CompareString(String, Operator, Vec<u8>, Option<i64>, bool),
+    /// The last says whether either holds ids.
+    CompareColumns(String, Operator, String, bool),
     CompareDecimal(String, Operator, Number),
     /// Compares two columns, each of which is a decimal if it says so, and otherwise has integers.
     CompareNumbers((String, bool), Operator, (String, bool)),
@@ -54,6 +55,9 @@ pub enum Test {
 pub fn bind(expression: &Expression, fields: &[Field]) -> Result<Test, Error> {
     let Expression::Operation(operation, parts) = expression else { return is_true(expression, fields) };
     let bind_all = || parts.iter().map(|part| bind(part, fields)).collect::<Result<_, _>>();
+    if matches!(operation, Operation::Between) || matches!(operation, Operation::Compare(by) if by.orders()) {
+        categories::refuse_order(parts, fields)?;
+    }
     Ok(match operation {
         Operation::All => Test::All(bind_all()?),
         Operation::Any => Test::Any(bind_all()?),
@@ -98,11 +102,33 @@ pub fn or_untyped_as_null<T>(
     fields: &[Field],
     bind: impl Fn(&Expression) -> Result<T, Error>,
 ) -> Result<(T, Vec<String>), Error> {
-    bind(expression).map(|bound| (bound, Vec::new())).or_else(|error| {
+    fewest_nulls(expression, fields, |nulls| match nulls {
+        [] => bind(expression),
+        _ => bind(&expression.with_nulls(nulls)),
+    })
+}
+
+/// The same for an `attempt` that is told which columns stand as NULLs. Those that need not keep their kinds.
+pub fn fewest_nulls<T>(
+    expression: &Expression,
+    fields: &[Field],
+    attempt: impl Fn(&[String]) -> Result<T, Error>,
+) -> Result<(T, Vec<String>), Error> {
+    /// Each costs another attempt.
+    const MOST_SPARED: usize = 8;
+    attempt(&[]).map(|bound| (bound, Vec::new())).or_else(|error| {
         let named = expression.columns();
         let untyped = fields.iter().filter(|field| field.is_untyped && named.contains(field.name.as_str()));
         let untyped = Vec::from_iter(untyped.map(|field| field.name.clone()));
-        if untyped.is_empty() { Err(error) } else { Ok((bind(&expression.with_nulls(&untyped))?, untyped)) }
+        if untyped.is_empty() {
+            return Err(error);
+        }
+        let mut best = (attempt(&untyped)?, untyped.clone());
+        for spared in untyped.iter().take(MOST_SPARED) {
+            let fewer = Vec::from_iter(best.1.iter().filter(|&name| name != spared).cloned());
+            best = attempt(&fewer).map_or(best, |bound| (bound, fewer));
+        }
+        Ok(best)
     })
 }
 
@@ -221,7 +247,7 @@ fn plain_comparison(
         _ if let Some(rounded) = literal.as_float32().filter(|_| is_float32(name, fields)) => {
             Ok(Test::CompareFloat(name.to_owned(), operator, rounded.into()))
         }
-        _ => with_literal(name, kind, operator, literal),
+        _ => with_literal(name, kind, operator, literal, padding::is_id(name, fields)),
     };
     match (left, right) {
         (Operand::Column(a), Operand::Column(b)) => {
@@ -230,7 +256,10 @@ fn plain_comparison(
                 [(true, _), (true, _) | (_, Kind::Int)] | [(_, Kind::Int), (true, _)] => {
                     Test::CompareNumbers((a.clone(), sides[0].0), operator, (b.clone(), sides[1].0))
                 }
-                _ => Test::CompareColumns(a.clone(), operator, b.clone()),
+                _ => {
+                    let has_ids = padding::is_id(a, fields) || padding::is_id(b, fields);
+                    Test::CompareColumns(a.clone(), operator, b.clone(), has_ids)
+                }
             })
         }
         (Operand::Column(name), Operand::Literal(literal)) => {
@@ -252,7 +281,13 @@ fn plain_comparison(
 }
 
 /// Compares the column `name`, of `kind`, with a literal that suits it.
-fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -> Result<Test, Error> {
+fn with_literal(
+    name: &str,
+    kind: Kind,
+    operator: Operator,
+    literal: &Literal,
+    is_id: bool,
+) -> Result<Test, Error> {
     let name = name.to_owned();
     Ok(match Scalar::of_literal(literal, Some(kind)) {
         None => Test::Constant(None),
@@ -264,7 +299,7 @@ fn with_literal(name: &str, kind: Kind, operator: Operator, literal: &Literal) -
             {
                 return Err(text_dates::misleading(&name, text));
             }
-            let test = Test::CompareString(name.clone(), operator, text.to_vec(), time);
+            let test = Test::CompareString(name.clone(), operator, text.to_vec(), time, is_id);
             match uuids::spellings(text).filter(|_| operator.orders()) {
                 Some(spellings) => Test::UnlessBetween(name, spellings, Box::new(test)),
                 None => unless(name, uuids::respelled([text].into_iter()), test),
@@ -373,6 +408,12 @@ fn check_comparable(left: &Operand, left_kind: Kind, right: &Operand, right_kind
         (Operand::Column(name), Kind::Bytes, _, Kind::Timestamp)
         | (_, Kind::Timestamp, Operand::Column(name), Kind::Bytes) => {
             format!("; {}", text_dates::advice(name))
+        }
+        (Operand::Column(name), Kind::Bytes, _, Kind::Float)
+        | (_, Kind::Float, Operand::Column(name), Kind::Bytes)
+            if !name.ends_with('\0') =>
+        {
+            "; if it holds numbers, load it with --type COLUMN=decimal".to_owned()
         }
         _ => String::new(),
     };

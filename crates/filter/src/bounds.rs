@@ -46,11 +46,11 @@ impl Test {
                 // Two columns can mislead only if both are text.
                 let is_no_text =
                     |name: &str| formulas.iter().any(|it| it.0 == name && !it.1.of_type.is_string());
-                let is_safe = matches!(&**test, Self::CompareColumns(left, _, right) if is_no_text(left) || is_no_text(right));
+                let is_safe = matches!(&**test, Self::CompareColumns(left, _, right, _) if is_no_text(left) || is_no_text(right));
                 (!is_safe && test.may_fail())
                     || formulas.iter().any(|(_, formula)| formula.may_fail(Self::may_fail))
             }
-            Self::CompareString(_, operator, text, time) => {
+            Self::CompareString(_, operator, text, time, _) => {
                 time.is_some() || operator.orders() || crate::text_dates::looks_like_date(text)
             }
             Self::In(_, _, dates) => !dates.is_empty(),

@@ -15,7 +15,7 @@ use phantom_format::columns::Field;
 use phantom_format::jobs::{Cell, Function, Numbers};
 
 use crate::aggregates::FUNCTIONS;
-use crate::bind::bind;
+use crate::bind::{bind, or_untyped_as_null};
 use crate::cells;
 use crate::error::Error;
 use crate::evaluate::Chunk;
@@ -143,8 +143,9 @@ impl Calculation {
         let names = || self.calls.iter().map(|(_, name)| name.as_str());
         let types = Vec::from_iter(calls.iter().map(|&(numbers, _)| numbers));
         let fields = Vec::from_iter(self.fields_of_calls(&types));
-        let formula = Formula::bind(&self.rest, &fields, bind)?;
-        let numbers = cells::numbers_of(formula.of_type, &self.rest, &fields)
+        let (formula, nulls) =
+            or_untyped_as_null(&self.rest, &fields, |rest| Formula::bind(rest, &fields, bind))?;
+        let numbers = cells::numbers_of(formula.of_type, &self.rest.with_nulls(&nulls), &fields)
             .ok_or_else(|| Error("it gives text, and a value is a number, a boolean or a time".into()))?;
         let rows = calls[0].1.len();
         let mut values = Vec::with_capacity(rows);

@@ -22,7 +22,8 @@ const OF_AN_INTEGER: [usize; 2] = [19, 0];
 pub fn numbers_of(of_type: Type, expression: &Expression, fields: &[Field]) -> Option<Numbers> {
     Some(match of_type {
         Type::Bool => Numbers::Booleans,
-        Type::Null | Type::Int => Numbers::Integers,
+        Type::Null => Numbers::Nulls,
+        Type::Int => Numbers::Integers,
         Type::Decimal => {
             let known = precision_of(expression, fields).filter(|&[_, scale]| scale <= USUAL_DIGITS);
             Numbers::Decimals(known.unwrap_or(ASSUMED).map(|digits| digits as u8))
@@ -35,13 +36,27 @@ pub fn numbers_of(of_type: Type, expression: &Expression, fields: &[Field]) -> O
     })
 }
 
+/// Whether an expression of integers takes its value from any that their files declare as decimals. Their sum is then a decimal too.
+pub fn has_whole_decimals(expression: &Expression, fields: &[Field]) -> bool {
+    match expression {
+        Expression::Operand(Operand::Column(name)) => {
+            field_named(name, fields).is_ok_and(|it| it.places == Some(0))
+        }
+        Expression::Operation(Operation::Compute(_), parts) => {
+            parts.iter().any(|part| has_whole_decimals(part, fields))
+        }
+        _ => false,
+    }
+}
+
 /// A precision that holds a decimal expression or any part of one, if those of its columns are known.
 fn precision_of(expression: &Expression, fields: &[Field]) -> Option<[usize; 2]> {
     let (function, parts) = match expression {
         Expression::Operand(Operand::Column(name)) => {
             let field = field_named(name, fields).ok()?;
             return if field.kind == Kind::Float {
-                Some(field.precision?.map(usize::from))
+                let of_places = field.places.map(|places| [USUAL_DIGITS as u8, places]);
+                Some(field.precision.or(of_places)?.map(usize::from))
             } else {
                 Some(OF_AN_INTEGER)
             };
@@ -77,6 +92,7 @@ pub fn type_of(numbers: Numbers) -> Type {
         Numbers::Floats => Type::Float,
         Numbers::Singles => Type::Float32,
         Numbers::Booleans => Type::Bool,
+        Numbers::Nulls => Type::Null,
         Numbers::Integers => Type::Int,
         Numbers::Decimals(_) => Type::Decimal,
         Numbers::Dates => Type::Date,
@@ -110,7 +126,8 @@ fn marked<T: Copy>(mut values: Vec<T>, sets: [Option<BooleanBuffer>; 2], marks: 
 
 /// What a NULL gives means nothing.
 fn units(computed: Computed, numbers: Numbers) -> Vec<Cell> {
-    let computed = computed.widened(type_of(numbers));
+    let are_units = computed.of_type == Type::Int && matches!(numbers, Numbers::Decimals([_, 0]));
+    let computed = if are_units { computed } else { computed.widened(type_of(numbers)) };
     let whole = |number: i64| Units::of(number.into()).0;
     match (&computed.column, numbers) {
         (Column::Bool(truths), _) => truths.values().iter().map(|truth| whole(truth.into())).collect(),

@@ -27,10 +27,10 @@ impl Computed {
     }
 
     /// These values, and the `other` ones where they are NULL or an `other` one is `better`.
-    pub fn or_better(self, better: Operator, other: Self) -> Result<Self, Error> {
+    pub fn or_better(self, better: Operator, other: Self, has_ids: bool) -> Result<Self, Error> {
         let is_better = match self.digits {
             Some(_) => other.numbers().compare(better, self.numbers()),
-            None => compare_columns("least or greatest", &other.column, better, &self.column)?,
+            None => compare_columns("least or greatest", &other.column, better, &self.column, has_ids)?,
         };
         let overflowed = union(self.overflowed.as_ref(), other.overflowed.as_ref());
         let best = other.clone().in_rows(rows_with(&is_better, Some(true)), self.or_else(other));

@@ -10,19 +10,20 @@ use crate::text_dates::{self, Dates};
 use crate::text_numbers::Sizes;
 use crate::uuids;
 
-/// `name` is what an error calls the left one.
+/// `name` is what an error calls the left one. `has_ids` says whether either holds ids.
 pub fn compare_columns(
     name: &str,
     left: &Column,
     operator: Operator,
     right: &Column,
+    has_ids: bool,
 ) -> Result<BooleanArray, Error> {
     match (left, right) {
         (Column::Int(a), Column::Int(b)) => return Ok(compare_alike(a, operator, b)),
         (Column::Date(a), Column::Date(b)) => return Ok(compare_alike(a, operator, b)),
         (Column::Timestamp(a), Column::Timestamp(b)) => return Ok(compare_alike(a, operator, b)),
         (Column::Timestamp(_), Column::Date(_)) => {
-            return compare_columns(name, right, operator.mirrored(), left);
+            return compare_columns(name, right, operator.mirrored(), left, has_ids);
         }
         (Column::Date(a), Column::Timestamp(b)) => {
             let order = |day: i32, time: i64| (i128::from(day) * i128::from(DAY)).cmp(&time.into());
@@ -42,7 +43,7 @@ pub fn compare_columns(
         if let (Scalar::String(a), Scalar::String(b)) = (a, b)
             && a != b
         {
-            check_spellings(name, a, operator, b)?;
+            check_spellings(name, a, operator, b, has_ids)?;
         }
         Ok(Some(operator.accepts(a.order(b))))
     };
@@ -60,7 +61,7 @@ fn compare_alike<T: ArrowPrimitiveType>(
 }
 
 /// Checks that two strings which differ do not spell dates, numbers or UUIDs that would compare otherwise than their letters do.
-fn check_spellings(name: &str, a: &[u8], operator: Operator, b: &[u8]) -> Result<(), Error> {
+fn check_spellings(name: &str, a: &[u8], operator: Operator, b: &[u8], has_ids: bool) -> Result<(), Error> {
     if [a, b].into_iter().all(|text| text_dates::looks_like_date(text) || text_dates::is_month(text)) {
         return match operator.orders() {
             true => text_dates::check(name, a, operator, b, text_dates::instant(b)),
@@ -68,7 +69,7 @@ fn check_spellings(name: &str, a: &[u8], operator: Operator, b: &[u8]) -> Result
         };
     }
     if operator.orders()
-        && let Some(sizes) = Sizes::of(b)
+        && let Some(sizes) = Sizes::of(b, has_ids)
     {
         sizes.check(name, a, operator, b)?;
     }

@@ -66,7 +66,11 @@ impl Type {
     /// The fields of a column of this type.
     pub fn fields(self, name: &str) -> impl Iterator<Item = Field> + use<> {
         let digits = (self == Self::Decimal).then(|| Field::new(decimal::digits_name(name), Kind::Text));
-        let field = Field { is_float32: self == Self::Float32, ..Field::new(name, self.kind()) };
+        let field = Field {
+            is_float32: self == Self::Float32,
+            is_untyped: self == Self::Null,
+            ..Field::new(name, self.kind())
+        };
         [field].into_iter().chain(digits)
     }
 

@@ -28,6 +28,13 @@ impl Error {
         format!("bad expression `{text:.200}`: {:.1000}", self.0)
     }
 
+    /// That of a column which has values, though it was loaded as one that has none.
+    pub(super) fn untyped(name: &str) -> Self {
+        Self(format!(
+            "`{name:.200}` had no value in the samples that its type was inferred from, so it was read as text; load it with --type"
+        ))
+    }
+
     pub(super) fn too_deep(limit: usize) -> Self {
         Self(format!("its parentheses and operators are nested more than {limit} deep"))
     }

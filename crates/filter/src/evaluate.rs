@@ -90,12 +90,9 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
 
     /// Fails unless these columns, which were bound as NULLs, are NULL in every row.
     pub fn check_untyped(&self, names: &[String]) -> Result<(), Error> {
-        match names.iter().find(|name| (self.column)(name).null_count() < self.rows) {
-            Some(name) => Err(Error(format!(
-                "`{name:.200}` seemed to have no value, and was read as text; give its type with --type"
-            ))),
-            None => Ok(()),
-        }
+        let column = |name: &str| self.computed(name).map_or_else(|| (self.column)(name), |it| &it.column);
+        let typed = names.iter().find(|name| column(name).null_count() < self.rows);
+        typed.map_or(Ok(()), |name| Err(Error::untyped(name)))
     }
 
     fn computed(&self, name: &str) -> Option<&'t Computed> {
@@ -131,7 +128,7 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
             Test::IsNull(name) => is_null(column(name).as_array()).expect(SAME_LENGTH),
             Test::CompareInt(name, operator, pivot) => compare_ints(column(name), *operator, *pivot),
             Test::CompareFloat(name, operator, pivot) => compare_floats(column(name), *operator, *pivot),
-            Test::CompareString(name, operator, text, time) => {
+            Test::CompareString(name, operator, text, time, is_id) => {
                 if time.is_some() {
                     let check = |value| text_dates::check(name, value, *operator, text, *time);
                     strings_of(column(name)).try_for_each(check)?;
@@ -143,14 +140,14 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
                     let mut others = strings_of(column(name)).filter(|value| value != text);
                     others.try_for_each(|value| dates.check_absent(name, value))?;
                 }
-                if let Some(sizes) = Sizes::of(text).filter(|_| operator.orders()) {
+                if let Some(sizes) = Sizes::of(text, *is_id).filter(|_| operator.orders()) {
                     strings_of(column(name))
                         .try_for_each(|value| sizes.check(name, value, *operator, text))?;
                 }
                 compare_strings(column(name), *operator, text)
             }
-            Test::CompareColumns(left, operator, right) => {
-                compare_columns(left, column(left), *operator, column(right))?
+            Test::CompareColumns(left, operator, right, has_ids) => {
+                compare_columns(left, column(left), *operator, column(right), *has_ids)?
             }
             Test::CompareDecimal(name, operator, literal) => {
                 numbers(name, true).compare_with(*operator, literal)

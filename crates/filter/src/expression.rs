@@ -41,6 +41,8 @@ pub enum Function {
     Coalesce,
     Least,
     Greatest,
+    /// One of those two, once it is known that a part holds ids.
+    BestId(Operator),
     /// Its parts are each condition and then its value, and last the value for all other rows.
     Case,
     StartsWith,

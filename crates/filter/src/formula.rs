@@ -11,7 +11,8 @@ use crate::exact::Exact;
 use crate::expression::{Expression, Function, Operation};
 use crate::functions::call;
 use crate::operand::{Literal, Operand, field_named};
-use crate::padding;
+use crate::scalar::Operator;
+use crate::{categories, padding};
 
 #[derive(Debug)]
 pub struct Formula<T> {
@@ -50,6 +51,7 @@ impl<T> Formula<T> {
                 (of_type, Step::Column(name.clone(), of_type))
             }
             Expression::Operation(Operation::Compute(function), parts) => {
+                let function = &for_parts(function, parts, fields)?;
                 let count = parts.len();
                 let is_condition = |place| function.has_condition_at(place, count);
                 let bind_part = |(place, part): (usize, &Expression)| match is_condition(place) {
@@ -163,6 +165,18 @@ impl<T> Formula<T> {
         }
         Ok(())
     }
+}
+
+/// The function as it applies to these `parts`, unless it would put them in a wrong order.
+fn for_parts(function: &Function, parts: &[Expression], fields: &[Field]) -> Result<Function, Error> {
+    let better = match function {
+        Function::Least => Operator::BELOW,
+        Function::Greatest => Operator::BELOW.mirrored(),
+        _ => return Ok(function.clone()),
+    };
+    categories::refuse_order(parts, fields)?;
+    let is_id = |part: &Expression| matches!(part, Expression::Operand(Operand::Column(name)) if padding::is_id(name, fields));
+    Ok(if parts.iter().any(is_id) { Function::BestId(better) } else { function.clone() })
 }
 
 /// A literal is copied for each row.

@@ -29,10 +29,11 @@ pub fn call(
         Function::Exp => of_double(first, |it| Some(it.exp())),
         Function::Sqrt => of_double(first, |it| (it >= 0.0 || it.is_nan()).then(|| it.sqrt())),
         Function::Coalesce => parts.try_fold(first, |all, part| Ok(all.or_else(part?))),
-        Function::Least => parts.try_fold(first, |all, part| all.or_better(Operator::BELOW, part?)),
+        Function::Least => parts.try_fold(first, |all, part| all.or_better(Operator::BELOW, part?, false)),
         Function::Greatest => {
-            parts.try_fold(first, |all, part| all.or_better(Operator::BELOW.mirrored(), part?))
+            parts.try_fold(first, |all, part| all.or_better(Operator::BELOW.mirrored(), part?, false))
         }
+        Function::BestId(better) => parts.try_fold(first, |all, part| all.or_better(*better, part?, true)),
         Function::Case => {
             let mut all = first;
             while let Some((value, condition)) = parts.next_back().zip(parts.next_back()) {

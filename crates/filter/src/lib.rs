@@ -9,7 +9,7 @@
 //! Text becomes an `expression` through `tokens`, `operand`, `intervals` and `parse`. For a [`Filter`], `bind` checks that against a
 //! table's fields and makes a [`Predicate`], in which every literal has been converted to its column's type (`scalar`,
 //! `exact`, `members`), and all arithmetic is a `formula` for one more column (`functions`, on `computed` values, `times` and `choices`). `evaluate` finds its
-//! `outcomes` on Arrow arrays, and `text_dates`, `text_numbers` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
+//! `outcomes` on Arrow arrays, and `text_dates`, `text_numbers`, `categories` and `uuids` stop it where letters would mislead. A [`Quantity`] is an
 //! expression whose value is wanted, perhaps from both ends of an edge, and a [`Calculation`] is one over aggregates of those.
 //! A [`RowValue`] reads both aggregates and columns.
 //!
@@ -26,6 +26,7 @@ mod aggregates;
 mod bind;
 mod bounds;
 mod calls;
+mod categories;
 mod cells;
 mod choices;
 mod comparison;
@@ -66,7 +67,7 @@ pub use error::Error;
 pub use names::names_in;
 pub use padding::trimmed_column;
 pub use quantity::{Combiner, Quantity, Recorder};
-pub use row_query::{Flaw, RowAnswers, RowQuery, edge_field, time_field};
+pub use row_query::{Flaw, RowAnswers, RowQuery, check_times, edge_field, time_field};
 pub use row_value::{BoundValue, RowValue};
 
 /// A parsed filter, which knows nothing yet of any table.

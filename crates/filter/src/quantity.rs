@@ -8,11 +8,12 @@
 
 use std::collections::BTreeSet;
 
+use phantom_format::columns::decimal::USUAL_DIGITS;
 use phantom_format::columns::{Bitmap, Column, Field, Kind, Value};
 use phantom_format::jobs::{End, Measure, Measured, Number, Numbers, Purpose};
 
 use crate::Verdicts;
-use crate::bind::{Test, bind, or_untyped_as_null};
+use crate::bind::{Test, bind, fewest_nulls, or_untyped_as_null};
 use crate::cells;
 use crate::computed::{Computed, Type, union};
 use crate::error::Error;
@@ -179,24 +180,41 @@ impl Quantity {
                 .map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
         };
         let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end).chain(edge_fields.iter().cloned()));
-        let (Formula { of_type, .. }, untyped) =
-            or_untyped_as_null(&self.whole, &fields, |whole| self.bind_value(whole, &fields))?;
+        let attempt = |untyped: &[String]| self.recorder(&fields, edge_fields, untyped);
+        fewest_nulls(&self.whole, &fields, attempt).map(|(recorder, _)| recorder)
+    }
+
+    /// Binds it to the `fields` of both ends and of the edges, of which the `untyped` ones stand as NULLs.
+    fn recorder(
+        &self,
+        fields: &[Field],
+        edge_fields: &[Field],
+        untyped: &[String],
+    ) -> Result<Recorder, Error> {
+        let whole = self.whole.with_nulls(untyped);
+        let Formula { of_type, .. } = self.bind_value(&whole, fields)?;
         if self.purpose == Purpose::Key && matches!(of_type, Type::Float | Type::Float32) {
             return Err(Error("a float cannot name a group; use a column of another type".into()));
         }
         let bind_all = |end: End| {
             self.terms[end as usize]
                 .iter()
-                .map(|term| Formula::bind(&term.with_nulls(&untyped), &fields, bind))
+                .map(|term| Formula::bind(&term.with_nulls(untyped), fields, bind))
                 .collect::<Result<_, _>>()
         };
-        let exact = cells::numbers_of(of_type, &self.whole.with_nulls(&untyped), &fields)
-            .filter(|_| self.purpose.is_exact());
+        let is_added = matches!(self.purpose, Purpose::Sum | Purpose::Weight);
+        let exact = match of_type {
+            Type::Int if is_added && cells::has_whole_decimals(&whole, fields) => {
+                Some(Numbers::Decimals([USUAL_DIGITS as u8, 0]))
+            }
+            _ => cells::numbers_of(of_type, &whole, fields).filter(|_| self.purpose.is_exact()),
+        };
         let mut recorder = Recorder {
             terms: [bind_all(End::Own)?, bind_all(End::Other)?],
             untyped: untyped
-                .into_iter()
+                .iter()
                 .filter(|name| without_prefix(name, self.prefixes).is_some())
+                .cloned()
                 .collect(),
             prefixes: self.prefixes,
             purpose: self.purpose,
@@ -206,7 +224,7 @@ impl Quantity {
         let Combiner(rest) = self.combiner(&recorder.blank(0), edge_fields)?;
         let mut terms = Vec::from_iter(recorder.terms.iter_mut().flatten());
         for [one, other] in rest.into_iter().flat_map(|rest| rest.texts) {
-            if let Some(both) = terms[one].trimmed(&fields).zip(terms[other].trimmed(&fields)) {
+            if let Some(both) = terms[one].trimmed(fields).zip(terms[other].trimmed(fields)) {
                 (*terms[one], *terms[other]) = both;
             }
         }

@@ -125,7 +125,9 @@ impl RowQuery {
 
     /// Whether some row could have a [`Flaw`], or make it fail.
     pub fn may_fail(&self) -> bool {
-        matches!(self.value, RowValue::Weight(..)) || self.filter.iter().any(|(_, filter)| filter.may_fail())
+        let is_unsure =
+            matches!(&self.value, RowValue::Weight(..) | RowValue::Time(Field { is_untyped: true, .. }));
+        is_unsure || self.filter.iter().any(|(_, filter)| filter.may_fail())
     }
 
     /// What its values are.
@@ -173,6 +175,7 @@ impl RowQuery {
             }
             RowValue::Time(field) => {
                 let column = column(&field.name);
+                check_times(field, column)?;
                 if let Some(nulls) = column.as_array().nulls() {
                     let known: BooleanBuffer = passing.as_arrow() & nulls.inner();
                     passing = known.into();
@@ -181,6 +184,7 @@ impl RowQuery {
                     Column::Int(times) => times.values().inner().clone().into(),
                     Column::Timestamp(times) => times.values().inner().clone().into(),
                     Column::Date(days) => days.values().iter().map(|&day| i64::from(day) as u64).collect(),
+                    // All are NULL, so none passes.
                     _ => vec![0; rows].into(),
                 }
             }
@@ -217,6 +221,14 @@ pub fn time_field<'a>(text: &str, fields: &'a [Field]) -> Result<&'a Field, Stri
         ));
     }
     Ok(field)
+}
+
+/// Fails if some rows of a [`time_field`] hold anything but times and NULLs, as those of an untyped one may.
+pub fn check_times(field: &Field, column: &Column) -> Result<(), String> {
+    match field.is_untyped && column.null_count() < column.len() {
+        true => Err(format!("bad `time`: {}", Error::untyped(&field.name).0)),
+        false => Ok(()),
+    }
 }
 
 fn find<'a>(name: &str, parameter: &str, fields: &'a [Field]) -> Result<&'a Field, String> {

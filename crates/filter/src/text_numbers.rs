@@ -1,8 +1,7 @@
-//! Stops a filter from ordering formatted numbers letter by letter where that gives another answer than their sizes.
+//! Stops a filter from ordering numbers in text letter by letter where that gives another answer than their sizes.
 //!
-//! A column of `$900` and `$1,200`, of `9,5` and `10,2`, or of `9:05` and `10:00` is text, in which each first one is the greater.
-//! Two plain numbers are left alone: they are text only because they are codes, or because their file or their user says so.
-//! But an amount may be text only because it is too long for any other kind, so a long one is checked against those of other lengths.
+//! A column of `950.00` and `1000.00` is text if its file says so, and one of `$900` and `$1,200`, or of `9:05` and `10:00`, always is.
+//! In each the first is the greater. String ids are left alone if they are plain numbers, since results are in the order of their letters too.
 
 use super::error::Error;
 use super::scalar::Operator;
@@ -12,34 +11,50 @@ const MINUSES: [char; 4] = ['-', '−', '–', '('];
 const OTHER_MARKS: &str = ")+$€£¥₹% \u{a0}\u{202f}";
 const SPACERS: &str = "'’ \u{a0}\u{202f}";
 
-/// The fewest digits that an int64 may not hold.
-const LONG_AMOUNT: usize = 19;
-
 /// What a text may mean as a number.
 #[derive(Clone, Copy)]
 pub struct Sizes {
     /// With a decimal point, with a decimal comma, and as the seconds of a time of day.
     readings: [Option<f64>; 3],
-    is_plain: bool,
+    /// Whether it is a plain number that is compared as an id.
+    is_plain_id: bool,
 }
 
 impl Sizes {
-    /// There are none unless `text` is a number in some format.
-    pub fn of(text: &[u8]) -> Option<Self> {
+    /// There are none unless `text` is a number in some format. `is_id` says whether it is compared with ids, or is one.
+    pub fn of(text: &[u8], is_id: bool) -> Option<Self> {
         let text = str::from_utf8(text).ok().filter(|text| !is_telephone_number(text))?;
+        // Without a point or a sign, `12e3` is as likely a code.
+        let plain = text
+            .parse::<f64>()
+            .ok()
+            .filter(|_| !text.contains(char::is_alphabetic) || text.contains(['.', '+', '-']));
         let is_mark = |mark| MINUSES.contains(&mark) || OTHER_MARKS.contains(mark);
-        let digits =
-            Some(text.trim_matches(is_mark)).filter(|it| it.starts_with(|c: char| c.is_ascii_digit()))?;
+        let digits = text.trim_matches(is_mark);
+        if plain.is_none() && !digits.starts_with(|c: char| c.is_ascii_digit()) {
+            return None;
+        }
         let sign = if text.contains(MINUSES) { -1.0 } else { 1.0 };
         let readings = [amount(digits, '.', ','), amount(digits, ',', '.'), seconds(digits)];
-        let readings = readings.map(|size| Some(sign * size?));
-        readings.iter().any(Option::is_some).then(|| Self { readings, is_plain: text.parse::<f64>().is_ok() })
+        let mut readings = readings.map(|size| Some(sign * size?));
+        readings[0] = readings[0].or(plain);
+        readings
+            .iter()
+            .any(Option::is_some)
+            .then_some(Self { readings, is_plain_id: is_id && plain.is_some() })
     }
 
     /// Checks that `value operator other` has the same outcome by letters as by size, where these are the sizes of `other`.
     pub fn check(self, column: &str, value: &[u8], operator: Operator, other: &[u8]) -> Result<(), Error> {
-        let may_be_codes = self.is_plain && (other.len() < LONG_AMOUNT || other.len() == value.len());
-        let Some(own) = Self::of(value).filter(|own| !(own.is_plain && may_be_codes)) else { return Ok(()) };
+        // These have the order of their letters, even where their floats are equal.
+        let is_alike =
+            |(a, b): (&u8, &u8)| (a.is_ascii_digit() && b.is_ascii_digit()) || (*a == b'.' && a == b);
+        if value.len() == other.len() && value.iter().zip(other).all(is_alike) {
+            return Ok(());
+        }
+        let Some(own) = Self::of(value, self.is_plain_id).filter(|own| !own.is_plain_id) else {
+            return Ok(());
+        };
         let mut orders = own.readings.into_iter().zip(self.readings).filter_map(|(a, b)| a?.partial_cmp(&b?));
         if orders.all(|order| operator.accepts(order) == operator.accepts(value.cmp(other))) {
             return Ok(());
@@ -47,7 +62,8 @@ impl Sizes {
         let [value, other] = [value, other].map(String::from_utf8_lossy);
         Err(Error(format!(
             "`{column}` is text, and comparing '{value:.60}' with '{other:.60}' letter by letter could give a wrong answer; \
-             write numbers as plainly as -1234.5, and times of day as 09:05 or 21:05, or load long amounts with --type COLUMN=float"
+             load numbers that are as plain as -1234.5 with --type COLUMN=decimal, write times of day as 09:05 or 21:05, and \
+             choose codes with starts_with"
         )))
     }
 }

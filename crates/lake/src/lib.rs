@@ -82,6 +82,8 @@ pub enum Type {
     Plain(Kind),
     /// A float of 32 bits.
     Float32,
+    /// A decimal that has no fraction, and is held as an integer.
+    WholeDecimal,
     /// A decimal that has a fraction.
     Decimal(phantom_format::columns::decimal::Precision),
     /// Text that is padded with spaces to so many characters.

@@ -147,6 +147,9 @@ impl<'a> UsedColumns<'a> {
             } else {
                 None
             },
+            // An aggregate of an untyped column is stored as integers.
+            is_untyped: matches!(&numbers.column, Column::Int(_) if numbers.meaning == Meaning::Themselves)
+                && numbers.column.null_count() == numbers.column.len(),
             ..Field::new(numbers.name, self.source(numbers).kind())
         })
     }

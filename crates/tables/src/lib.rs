@@ -10,6 +10,7 @@
 //! - The rest is what those share: a `split`, a `survey`, what `text` means, and how a plan is sent and compared.
 
 mod checks;
+mod chosen;
 mod compound;
 mod csv;
 mod edge_rows;
@@ -34,7 +35,7 @@ mod text;
 
 use std::collections::BTreeMap;
 
-use phantom_format::columns::{Column, Field, Kind, Strings};
+use phantom_format::columns::{Column, Field, Kind, Strings, decimal};
 pub use phantom_lake::split_version;
 pub use phantom_store::{Digest, Error};
 use serde::{Deserialize, Serialize};
@@ -84,6 +85,8 @@ pub struct Input {
     pub string_ids: bool,
     /// The kinds of columns that should not be inferred.
     pub types: BTreeMap<String, Kind>,
+    /// Those of the floats among them that are decimals, each with its precision if that is given too.
+    pub decimals: BTreeMap<String, Option<decimal::Precision>>,
     /// How to read a text file that has no header. Without this, one that could be read in two ways is refused.
     pub missing_header: Option<MissingHeader>,
     /// How text files are written.

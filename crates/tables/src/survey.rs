@@ -81,6 +81,10 @@ pub enum Evidence {
     Declared(Kind),
     /// The file declares decimals that have a fraction, or that no int64 holds.
     Decimal(phantom_format::columns::decimal::Precision),
+    /// The file declares other decimals, which are held as integers.
+    WholeDecimal,
+    /// The file declares text, and its writer says that it holds ordered categories.
+    Ordered,
     /// The file declares floats of 32 bits or fewer.
     Float32,
     /// The file declares integers, and its writer says that they count this unit of time.

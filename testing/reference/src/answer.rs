@@ -110,8 +110,8 @@ pub(crate) enum Total {
     Exactly(Cell),
     /// A float, and the error that it may have.
     Near(f64, f64),
-    /// Anything, since it turns on how a float was rounded.
-    Open,
+    /// Any of these, since it turns on how a float was rounded. The first is the likeliest.
+    OneOf(Vec<Self>),
 }
 
 impl Total {
@@ -119,13 +119,13 @@ impl Total {
         match self {
             Self::Exactly(cell) => cell.clone(),
             Self::Near(value, _) => Cell::Real(*value),
-            Self::Open => Cell::Null,
+            Self::OneOf(totals) => totals[0].cell(),
         }
     }
 
     pub fn accepts(&self, found: &Cell) -> bool {
         match (self, found) {
-            (Self::Open, _) => true,
+            (Self::OneOf(totals), _) => totals.iter().any(|total| total.accepts(found)),
             (&Self::Near(value, error), Cell::Real(found)) => is_near(*found, (value, error)),
             // A choice between booleans and integers gives integers, whichever it takes.
             (Self::Exactly(Cell::Bool(truth)), Cell::Count(found)) => *found == u64::from(*truth),

@@ -129,7 +129,7 @@ fn read_properties(
     let is_listed = Mutex::new(vec![false; numbering.len()]);
     let properties: Vec<_> = fields
         .iter()
-        .map(|field| Mutex::new(PropertyBuilder::new(numbering.len(), example(field), field.is_padded)))
+        .map(|field| Mutex::new(PropertyBuilder::new(numbering.len(), example(field), field)))
         .collect();
     chunks.try_for_each(|chunk| {
         let Chunk::Vertices { ids, columns } = chunk? else { bail!("the vertex table holds edges") };

@@ -18,12 +18,21 @@ pub(crate) struct Property {
     kind: Option<Kind>,
     /// Whether it is a `char(n)`.
     pub is_padded: bool,
+    /// Whether it has integers that their files declare as decimals.
+    pub is_whole_decimal: bool,
 }
 
 impl Property {
     pub fn of_each(values: Vec<Value>) -> Self {
         let example = values.iter().find(|&value| *value != Value::Null).cloned().unwrap_or(Value::Null);
-        Self { places: (0..values.len() as u32).collect(), values, example, kind: None, is_padded: false }
+        Self {
+            places: (0..values.len() as u32).collect(),
+            values,
+            example,
+            kind: None,
+            is_padded: false,
+            is_whole_decimal: false,
+        }
     }
 
     /// The same, with the type of a field, of which this is a value.
@@ -32,6 +41,7 @@ impl Property {
             example,
             kind: Some(field.kind).filter(|_| !field.is_untyped),
             is_padded: field.is_padded,
+            is_whole_decimal: field.places == Some(0),
             ..self
         }
     }
@@ -67,14 +77,15 @@ enum Bits {
 
 impl PropertyBuilder {
     /// Every vertex's value is NULL until it is set.
-    pub fn new(vertices: usize, example: Value, is_padded: bool) -> Self {
+    pub fn new(vertices: usize, example: Value, field: &Field) -> Self {
         Self {
             property: Property {
                 values: vec![Value::Null],
                 places: vec![0; vertices],
                 example,
                 kind: None,
-                is_padded,
+                is_padded: field.is_padded,
+                is_whole_decimal: field.places == Some(0),
             },
             places: HashMap::default(),
         }

@@ -9,6 +9,7 @@ use std::mem::discriminant;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
+use arrow_schema::DataType;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use phantom_format::jobs::{Id, Job, Target};
 
@@ -60,8 +61,10 @@ impl Used {
         let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
         let names: Vec<_> =
             reader.schema().fields().iter().map(|field| format!("{alias}.{}", field.name())).collect();
-        for name in &names {
-            self.0.entry(name.clone()).or_insert_with(|| vec![Value::Null; graph.ids().len()]);
+        for (name, field) in names.iter().zip(reader.schema().fields()) {
+            let mut column = vec![Value::Null; graph.ids().len()];
+            column.push(example(field.data_type()));
+            self.0.entry(name.clone()).or_insert(column);
         }
         for batch in reader.build()? {
             let batch = batch?;
@@ -80,5 +83,15 @@ impl Used {
             }
         }
         Ok(())
+    }
+}
+
+/// Any value of a type that can widen what it meets, even where it is NULL.
+fn example(data_type: &DataType) -> Value {
+    match data_type {
+        DataType::Decimal128(..) | DataType::Decimal256(..) => Value::Exact(0.0, None),
+        DataType::Float64 => Value::Float(0.0),
+        DataType::Timestamp(..) => Value::Time(0),
+        _ => Value::Null,
     }
 }

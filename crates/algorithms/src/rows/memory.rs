@@ -80,7 +80,7 @@ impl Sizes {
 
     /// What an entry of a page takes, as it came and sorted, with its frame's totals.
     fn of_an_entry(&self) -> u64 {
-        96 + 144 * self.calls
+        96 + 240 * self.calls
     }
 
     fn footprint(&self, census: &Census) -> Footprint {

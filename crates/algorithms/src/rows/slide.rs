@@ -125,6 +125,7 @@ impl<'a> FrameTotals<'a> {
         // Each fold has a loop of its own.
         let of_tally = |&(term, is_of_latest): &(Term, bool)| match (term.fold, is_of_latest) {
             (fold, true) => slide(ranges, facts, term, fold, true),
+            (Fold::Count, _) => slide(ranges, facts, term, Fold::Count, false),
             (Fold::Sum, _) => slide(ranges, facts, term, Fold::Sum, false),
             (Fold::ExactSum, _) => slide(ranges, facts, term, Fold::ExactSum, false),
             (Fold::Extremes, _) => slide(ranges, facts, term, Fold::Extremes, false),

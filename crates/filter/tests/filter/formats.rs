@@ -5,8 +5,13 @@ use phantom_format::columns::{Column, Field, Kind};
 
 /// Whether `less` comes before `more`, as a literal and as another column.
 fn orders(less: &str, more: &str) -> [Result<bool, Error>; 2] {
+    orders_as(false, less, more)
+}
+
+/// The same, in a column that may hold ids.
+fn orders_as(is_id: bool, less: &str, more: &str) -> [Result<bool, Error>; 2] {
     let columns = [Column::texts([less]), Column::texts([more])];
-    let fields = ["a", "b"].map(|name| Field::new(name, Kind::Text));
+    let fields = ["a", "b"].map(|name| Field { is_id, ..Field::new(name, Kind::Text) });
     [format!("a < '{more}'"), "a < b".to_owned()].map(|text| {
         let predicate = Filter::parse(&text)?.bind(&fields)?;
         Ok(predicate.select(1, |name| &columns[usize::from(name == "b")])?.count() == 1)
@@ -16,6 +21,11 @@ fn orders(less: &str, more: &str) -> [Result<bool, Error>; 2] {
 #[test]
 fn an_order_that_letters_would_reverse_fails() {
     for (less, more) in [
+        ("950.00", "1000.00"),
+        ("9", "10"),
+        ("-2", "-1.5e0"),
+        ("9500.0", "1.0E7"),
+        ("0.25", ".5"),
         ("$900", "$1,200.00"),
         ("900", "1,200"),
         ("9,5", "10,2"),
@@ -53,9 +63,8 @@ fn an_order_that_letters_would_reverse_fails() {
 #[test]
 fn codes_keep_the_order_of_their_letters_and_so_do_numbers_that_agree_with_it() {
     for (less, more) in [
-        ("10", "9"),
-        ("02134", "100"),
-        ("+15550100", "+4420"),
+        ("02134", "10001"),
+        ("10000000000000000000001", "10000000000000000000002"),
         ("1.10.0", "1.9.0"),
         ("10.10.10.1", "10.11.10.1"),
         ("20-10-05", "30-01-01"),
@@ -74,4 +83,15 @@ fn codes_keep_the_order_of_their_letters_and_so_do_numbers_that_agree_with_it() 
     ] {
         assert_eq!(orders(less, more), [Ok(true), Ok(true)], "{less}");
     }
+}
+
+#[test]
+fn string_ids_keep_the_order_of_their_letters_though_they_are_numbers() {
+    for (less, more) in [("10", "9"), ("02134", "100"), ("+15550100", "+4420")] {
+        assert_eq!(orders_as(true, less, more), [Ok(true), Ok(true)], "{less}");
+    }
+    let fields = ["src", "dst"].map(|name| Field { is_id: true, ..Field::new(name, Kind::Text) });
+    let ends = [Column::texts(["10"]), Column::texts(["9"])];
+    let predicate = Filter::parse("least(src, dst) = src").unwrap().bind(&fields).unwrap();
+    assert_eq!(predicate.select(1, |name| &ends[usize::from(name == "dst")]).unwrap().count(), 1);
 }

@@ -183,7 +183,7 @@ pub fn merge(fields: &[Field], columns: Vec<Column>) -> Result<Vec<Column>, Stri
         match (0..floats.len()).find_map(lost) {
             Some(digits) => Err(format!(
                 "`{name}` has {digits:.80}, which a float would round, and its precision is not known; load the snapshot again \
-                 from Parquet files that declare it, or with --type {name}=float",
+                 with a type such as --type '{name}=decimal(38,2)', or with --type {name}=float",
                 name = field.name
             )),
             None => Ok(floats),

@@ -87,12 +87,19 @@ pub struct Field {
     /// Whether it has floats of 32 bits. They are held widened, and expressions round what they meet as SQL does.
     #[serde(default)]
     pub is_float32: bool,
-    /// Whether no file showed a value or a type for it. It is held as text, and compares with anything as NULL.
+    /// Whether no file showed a value or a type for it. A table's is held as text, and any compares with anything as NULL.
     #[serde(default)]
     pub is_untyped: bool,
     /// What holds all its values, if it is a [`decimal`] and its files say so.
     #[serde(default)]
     pub precision: Option<decimal::Precision>,
+    /// The most places that its values have, if it is a [`decimal`] that was read from text, or whose type its user chose. Integers
+    /// have 0 here if their files declare them as decimals.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub places: Option<u8>,
+    /// Whether it is text whose file says that its values are categories, with an order of their own.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_ordered: bool,
     /// Whether it has floats that were loaded by a release that made floats of decimals too, and did not record which.
     #[serde(default)]
     pub may_be_decimal: bool,
@@ -113,6 +120,8 @@ impl Field {
             is_float32: false,
             is_untyped: false,
             precision: None,
+            places: None,
+            is_ordered: false,
             may_be_decimal: false,
             is_padded: false,
             is_id: false,

@@ -160,7 +160,7 @@ impl PartColumn {
                 Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect())
             }
             Numbers::Booleans => Values::Booleans(units().map(|it| it != 0).collect()),
-            Numbers::Integers => Values::Integers(units().map(|it| it as i64).collect()),
+            Numbers::Integers | Numbers::Nulls => Values::Integers(units().map(|it| it as i64).collect()),
             Numbers::Decimals(precision) => Values::Decimals(precision, units().collect()),
             Numbers::Dates => Values::Dates(units().map(|it| it as i32).collect()),
             Numbers::Timestamps => Values::Timestamps(units().map(|it| it as i64).collect()),

@@ -4,9 +4,11 @@
 
 mod batch;
 mod edge_query;
+mod float_sum;
 mod measure;
 mod numbers;
 mod purpose;
+mod rounding;
 mod share;
 mod sources;
 mod tallies;
@@ -22,13 +24,14 @@ pub use batch::{
     BatchError, Line, WORK_FOLDERS, check_name, format_batch, parse_batch, parse_job, restore_integers,
 };
 pub use edge_query::{EdgeQuery, Wanted};
+pub use float_sum::FloatSum;
 pub use measure::{End, Measure, Measured, OverRows};
 pub use numbers::{Cell, Number, Numbers, Units};
 pub use purpose::Purpose;
 pub use share::Share;
 pub use sources::SourceList;
 pub use tallies::Tallies;
-pub use totals::{Fold, Function, Totals};
+pub use totals::{Fold, Function, Packed, Totals};
 pub use uses::{MAX_USES, Target, UsedResult, as_written};
 
 /// A vertex as its user names it.

@@ -75,6 +75,8 @@ pub enum Numbers {
     Dates,
     /// Microseconds since 1970.
     Timestamps,
+    /// Only NULLs, of no type. They are stored as integers.
+    Nulls,
 }
 
 /// One value of any type: [`Units`], or a [`Number`] and a zero.
@@ -139,6 +141,7 @@ impl Numbers {
             Self::Dates => [4, 0, 0],
             Self::Timestamps => [5, 0, 0],
             Self::Singles => [6, 0, 0],
+            Self::Nulls => [7, 0, 0],
         }
     }
 
@@ -152,6 +155,7 @@ impl Numbers {
             Self::Dates,
             Self::Timestamps,
             Self::Singles,
+            Self::Nulls,
         ];
         all.get(usize::from(code)).copied()
     }

@@ -1,15 +1,14 @@
 //! The running [`Totals`] of many vertices, in as little room as their fold allows, since each number that is added costs a cache line.
 
 use std::collections::BTreeMap;
-use std::hint::select_unpredictable;
 
 use phantom_runtime::varint;
 
-use super::numbers::{Number, Numbers};
+use super::numbers::Numbers;
 use super::purpose::Purpose;
-use super::totals::{Fold, Totals};
+use super::totals::{Fold, State, Totals, padded};
 
-/// A plain sum of fewer floats than this is off by under 1e-11 of their sizes.
+/// A position is emptied at so many rows, long before its counts could leave their halves of a word.
 const MOST_RECENT: u64 = 1 << 16;
 
 /// How many numbers ahead a position is fetched.
@@ -18,45 +17,29 @@ const AHEAD: usize = 24;
 /// Totals by position. No number may be an overflow.
 pub struct Tallies {
     fold: Fold,
-    /// For each position, its rows and its NULLs in the halves of a word, and then the [kept words](kept_words) of its state.
+    /// For each position, its rows and its NULLs in the halves of a word, and then the [words](Fold::state_words) of its state.
     recent: Vec<u64>,
     /// What has been moved out of `recent`, at the few positions that have had too many numbers.
     earlier: BTreeMap<usize, Totals>,
 }
 
-/// How many words of a state matter while it has few numbers.
-const fn kept_words(fold: Fold) -> usize {
-    match fold {
-        Fold::Sum => 1,
-        Fold::Extremes => 2,
-        Fold::ExactSum | Fold::Spread => 3,
-        Fold::ExactExtremes => 4,
-    }
-}
-
-/// A state that begins with these words.
-#[inline(always)]
-fn padded(words: &[u64]) -> [u64; 4] {
-    let word = |at: usize| if at < words.len() { words[at] } else { 0 };
-    [word(0), word(1), word(2), word(3)]
-}
-
 impl Tallies {
     /// The most bytes that a position takes in a measure with this purpose.
     pub fn bytes_for(purpose: Purpose) -> usize {
-        let widest = if purpose.term_words() == 1 { Numbers::Floats } else { Numbers::Integers };
-        size_of::<u64>() * (1 + kept_words(Fold::of(purpose, widest)))
+        let words = |numbers| Fold::of(purpose, numbers).state_words();
+        size_of::<u64>() * (1 + words(Numbers::Floats).max(words(Numbers::Integers)))
     }
 
     /// So many positions, of which none has had a number.
     pub fn new(len: usize, fold: Fold) -> Self {
-        Self { fold, recent: vec![0; len * (1 + kept_words(fold))], earlier: BTreeMap::new() }
+        Self { fold, recent: vec![0; len * (1 + fold.state_words())], earlier: BTreeMap::new() }
     }
 
     /// Adds each of the numbers in some words at its position.
     pub fn add(&mut self, positions: &[u32], terms: &[u64]) {
         match self.fold {
-            Fold::Sum => self.add_floats(positions, terms),
+            Fold::Count => self.add_by(Fold::Count, positions, terms),
+            Fold::Sum => self.add_by(Fold::Sum, positions, terms),
             Fold::ExactSum => self.add_by(Fold::ExactSum, positions, terms),
             Fold::Extremes => self.add_by(Fold::Extremes, positions, terms),
             Fold::ExactExtremes => self.add_by(Fold::ExactExtremes, positions, terms),
@@ -64,25 +47,10 @@ impl Tallies {
         }
     }
 
-    /// The commonest fold has no branch on NULLs.
-    fn add_floats(&mut self, positions: &[u32], terms: &[u64]) {
-        for (at, (&position, &term)) in positions.iter().zip(terms).enumerate() {
-            let (recent, _) = self.recent.as_chunks_mut::<2>();
-            phantom_runtime::prefetch(recent, *positions.get(at + AHEAD).unwrap_or(&0) as usize);
-            let [counts, sum] = &mut recent[position as usize];
-            let is_null = term == Number::NULL.0;
-            *sum = (f64::from_bits(*sum) + f64::from_bits(select_unpredictable(is_null, 0, term))).to_bits();
-            *counts += 1 | u64::from(is_null) << 32;
-            if u64::from(*counts as u32) == MOST_RECENT {
-                self.merge(position as usize, Totals::NOTHING);
-            }
-        }
-    }
-
     /// It is inlined so that each fold has a loop of its own.
     #[inline(always)]
     fn add_by(&mut self, fold: Fold, positions: &[u32], terms: &[u64]) {
-        let width = 1 + kept_words(fold);
+        let width = 1 + fold.state_words();
         for (at, (&position, term)) in positions.iter().zip(terms.chunks_exact(fold.term_words())).enumerate()
         {
             phantom_runtime::prefetch(
@@ -91,8 +59,7 @@ impl Tallies {
             );
             let recent = &mut self.recent[position as usize * width..][..width];
             let of_term = fold.state_of(term);
-            let counts = [u64::from(recent[0] as u32) - (recent[0] >> 32), of_term.is_some().into()];
-            let state = fold.merge([padded(&recent[1..]), of_term.unwrap_or_default()], counts);
+            let state = fold.merge(padded(&recent[1..]), of_term.unwrap_or_default());
             recent[1..].copy_from_slice(&state[..width - 1]);
             recent[0] += 1 | u64::from(of_term.is_none()) << 32;
             if u64::from(recent[0] as u32) == MOST_RECENT {
@@ -103,7 +70,7 @@ impl Tallies {
 
     /// The totals at each position.
     pub fn iter(&self) -> impl Iterator<Item = Totals> {
-        self.recent.chunks_exact(1 + kept_words(self.fold)).enumerate().map(|(position, recent)| {
+        self.recent.chunks_exact(1 + self.fold.state_words()).enumerate().map(|(position, recent)| {
             let totals = totals_of(self.fold, recent);
             self.earlier.get(&position).map_or(totals, |earlier| earlier.plus(totals))
         })
@@ -111,13 +78,10 @@ impl Tallies {
 
     /// Appends a message for other tallies of the same fold. `places` ascend, and say what each position is there.
     pub fn put(&self, places: impl Iterator<Item = usize>, out: &mut Vec<u8>) {
-        let kept = kept_words(self.fold);
+        let kept = self.fold.state_words();
         let mut last = 0;
         for (place, totals) in places.zip(self.iter()).filter(|(_, totals)| totals.rows() > 0) {
-            let mut state = totals.state;
-            if self.fold == Fold::Sum {
-                state[0] = totals.float_sum().to_bits();
-            }
+            let state = totals.state;
             // A bit for each word says whether it is sent. Zeros are not.
             let sent = state[..kept].iter().rfold(0, |bits, &word| bits << 1 | u64::from(word != 0));
             let gap = (place - std::mem::replace(&mut last, place)) as u64;
@@ -130,13 +94,13 @@ impl Tallies {
 
     /// Adds what [`put`](Self::put) has written, unless it is malformed.
     pub fn take_in(&mut self, bytes: &mut &[u8]) -> Option<()> {
-        let kept = kept_words(self.fold);
+        let kept = self.fold.state_words();
         let positions = self.recent.len() / (1 + kept);
         let mut position = 0usize;
         while !bytes.is_empty() {
             let [gap, rows, nulls] = [varint::read(bytes)?, varint::read(bytes)?, varint::read(bytes)?];
             position = position.checked_add(gap as usize).filter(|&it| it < positions)?;
-            let mut state = [0; 4];
+            let mut state = State::default();
             for at in (0..kept).filter(|at| nulls >> at & 1 == 1) {
                 state[at] = u64::from_le_bytes(bytes.split_off(..size_of::<u64>())?.try_into().ok()?);
             }
@@ -146,7 +110,7 @@ impl Tallies {
     }
 
     fn merge(&mut self, position: usize, totals: Totals) {
-        let kept = kept_words(self.fold);
+        let kept = self.fold.state_words();
         let recent = &mut self.recent[position * (1 + kept)..][..1 + kept];
         let all = totals_of(self.fold, recent).plus(totals);
         if all.rows() < MOST_RECENT {
@@ -169,7 +133,7 @@ fn totals_of(fold: Fold, recent: &[u64]) -> Totals {
 mod tests {
     use super::*;
     use crate::jobs::Function::{Count, CountRows, Deviation, Greatest, Least, Sum};
-    use crate::jobs::Units;
+    use crate::jobs::{Number, Units};
 
     /// The totals of a hub that has three `terms` five million times on one node, and one `more` on another.
     fn of_a_hub(fold: Fold, terms: &[u64], more: &[u64]) -> Totals {

@@ -1,45 +1,81 @@
-//! What SQL's aggregate functions need to know of some numbers, in a form that merges in any order.
+//! What SQL's aggregate functions need to know of some numbers, in a form that merges in any order and always gives the same bits.
 
 use arrow_buffer::i256;
 use bytemuck::{Pod, Zeroable};
 
+use super::float_sum::{FloatSum, SquareSum};
 use super::numbers::{Cell, Number, Numbers, Units};
 use super::purpose::Purpose;
+use super::rounding::nearest;
 use crate::columns::decimal::USUAL_DIGITS;
 
 /// What [`Totals`] keep of their numbers, beside how many there are. The state of no number is all zeros.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fold {
-    /// A sum of floats, and what rounding has taken from it, so that its error does not grow with a group of billions.
+    /// Nothing.
+    Count,
+    /// A [`FloatSum`].
     Sum,
-    /// A sum of [`Units`] in three words, which no number of terms overflows. So the order of adding cannot matter.
+    /// A sum of [`Units`] in three words, which no number of terms overflows.
     ExactSum,
     /// The rank of the greatest float, and the complement of that of the least.
     Extremes,
     /// The same of [`Units`], in two words each.
     ExactExtremes,
-    /// The mean of some floats, what rounding has taken from it, and the root of the sum of their squared distances from it.
-    /// All are in units of [`SPREAD_UNIT`], and merge as in Chan, Golub and LeVeque (1983).
+    /// A [`FloatSum`], and then that of the squares.
     Spread,
 }
 
-type State = [u64; 4];
+pub(super) type State = [u64; STATE_WORDS];
 
-/// In these units, neither the distance between two floats overflows, nor the root for any number of them.
-const SPREAD_UNIT: f64 = (1u64 << 32) as f64;
+const STATE_WORDS: usize = Fold::Spread.state_words();
+
+/// The state that begins with some `words`.
+#[inline(always)]
+pub(super) fn padded(words: &[u64]) -> State {
+    std::array::from_fn(|at| if at < words.len() { words[at] } else { 0 })
+}
+
+#[inline(always)]
+fn sums_of(state: State) -> (FloatSum, SquareSum) {
+    let [a, b, c, d, squares @ ..] = state;
+    (bytemuck::cast([a, b, c, d]), bytemuck::cast(squares))
+}
+
+#[inline(always)]
+fn of_sums(sum: FloatSum, squares: SquareSum) -> State {
+    let [a, b, c, d] = bytemuck::cast(sum);
+    let [e, f, g, h, i, j] = bytemuck::cast(squares);
+    [a, b, c, d, e, f, g, h, i, j]
+}
 
 impl Fold {
     /// In the order of their numbers.
-    const ALL: [Self; 5] = [Self::Sum, Self::ExactSum, Self::Extremes, Self::ExactExtremes, Self::Spread];
+    const ALL: [Self; 6] =
+        [Self::Count, Self::Sum, Self::ExactSum, Self::Extremes, Self::ExactExtremes, Self::Spread];
 
     /// That of a measure.
     pub fn of(purpose: Purpose, numbers: Numbers) -> Self {
         match (purpose, numbers.is_float()) {
+            (Purpose::Presence, _) => Self::Count,
             (Purpose::Spread, _) => Self::Spread,
             (Purpose::Extreme, true) => Self::Extremes,
             (Purpose::Extreme, false) => Self::ExactExtremes,
             (_, true) => Self::Sum,
             (_, false) => Self::ExactSum,
+        }
+    }
+
+    /// How many words of its state may be other than zero.
+    #[inline]
+    pub const fn state_words(self) -> usize {
+        match self {
+            Self::Count => 0,
+            Self::Extremes => 2,
+            Self::ExactSum => 3,
+            Self::ExactExtremes => 4,
+            Self::Sum => size_of::<FloatSum>() / size_of::<u64>(),
+            Self::Spread => size_of::<(FloatSum, SquareSum)>() / size_of::<u64>(),
         }
     }
 
@@ -53,56 +89,33 @@ impl Fold {
     #[inline(always)]
     pub(super) fn state_of(self, term: &[u64]) -> Option<State> {
         let units = || Units([term[0], term[1]]).get();
+        let float = || Number(term[0]).get();
         Some(match self {
-            Self::Sum => [Number(term[0]).get()?.to_bits(), 0, 0, 0],
-            Self::Spread => [(Number(term[0]).get()? / SPREAD_UNIT).to_bits(), 0, 0, 0],
-            Self::ExactSum => [term[0], term[1], (units()? >> 127) as u64, 0],
-            Self::Extremes => Number(term[0]).get().map(rank_of).map(|rank| [rank, !rank, 0, 0])?,
+            Self::Count => float().map(|_| State::default())?,
+            Self::Sum => of_sums(FloatSum::of(float()?), SquareSum::NOTHING),
+            Self::Spread => of_sums(FloatSum::of(float()?), SquareSum::of_square(float()?)),
+            Self::ExactSum => padded(&[term[0], term[1], (units()? >> 127) as u64]),
+            Self::Extremes => float().map(rank_of).map(|rank| padded(&[rank, !rank]))?,
             Self::ExactExtremes => units().map(|it| (it ^ i128::MIN) as u128).map(|it| split([it, !it]))?,
         })
     }
 
-    /// The state of the numbers of two states, which have so many.
+    /// The state of the numbers of two states.
     #[inline(always)]
-    pub(super) fn merge(self, [a, b]: [State; 2], counts: [u64; 2]) -> State {
+    pub(super) fn merge(self, a: State, b: State) -> State {
+        let sum = || sums_of(a).0.plus(sums_of(b).0);
         match self {
-            Self::Sum => {
-                let (sum, lost) = two_sum(f64::from_bits(a[0]), f64::from_bits(b[0]));
-                [sum.to_bits(), (f64::from_bits(a[1]) + f64::from_bits(b[1]) + lost).to_bits(), 0, 0]
-            }
+            Self::Count => State::default(),
+            Self::Sum => of_sums(sum(), SquareSum::NOTHING),
+            Self::Spread => of_sums(sum(), sums_of(a).1.plus(sums_of(b).1)),
             Self::ExactSum => {
                 let (low, carry) = joined(a)[0].overflowing_add(joined(b)[0]);
                 split([low, a[2].wrapping_add(b[2]).wrapping_add(carry.into()).into()])
             }
-            Self::Extremes => [a[0].max(b[0]), a[1].max(b[1]), 0, 0],
+            Self::Extremes => padded(&[a[0].max(b[0]), a[1].max(b[1])]),
             Self::ExactExtremes => split([0, 1].map(|at| joined(a)[at].max(joined(b)[at]))),
-            Self::Spread if counts[0] == 0 => b,
-            Self::Spread if counts[1] == 0 => a,
-            Self::Spread => merge_spreads([a, b], counts.map(|count| count as f64)),
         }
     }
-}
-
-#[inline]
-fn merge_spreads(states: [State; 2], [count, other_count]: [f64; 2]) -> State {
-    let [[mean, lost, root, _], [other_mean, other_lost, other_root, _]] =
-        states.map(|it| it.map(f64::from_bits));
-    let gap = (other_mean - mean) + (other_lost - lost);
-    let share = other_count / (count + other_count);
-    let (mean, lost) = two_sum(mean, lost + gap * share);
-    let between = gap * (count * share).sqrt();
-    let squares = root * root + other_root * other_root + between * between;
-    let is_in_range = squares.is_normal() || root + other_root + between.abs() == 0.0;
-    let root = if is_in_range { squares.sqrt() } else { root.hypot(other_root).hypot(between) };
-    [mean, lost, root, 0.0].map(f64::to_bits)
-}
-
-/// A sum, and what rounding has taken from it (Knuth's two-sum).
-#[inline]
-fn two_sum(a: f64, b: f64) -> (f64, f64) {
-    let sum = a + b;
-    let kept_of_b = sum - a;
-    (sum, (a - (sum - kept_of_b)) + (b - kept_of_b))
 }
 
 #[inline]
@@ -112,7 +125,7 @@ fn joined(state: State) -> [u128; 2] {
 
 #[inline]
 fn split([first, second]: [u128; 2]) -> State {
-    [first as u64, (first >> 64) as u64, second as u64, (second >> 64) as u64]
+    padded(&[first as u64, (first >> 64) as u64, second as u64, (second >> 64) as u64])
 }
 
 /// A number that sorts as a float does. A [`Number`]'s NaN is positive, and so is above all others, as in SQL.
@@ -125,11 +138,10 @@ fn float_of(rank: u64) -> f64 {
     f64::from_bits(if rank >> 63 == 1 { rank & !(1 << 63) } else { !rank })
 }
 
-/// The totals of some numbers. That of none is all zeros, which take no room in a message.
+/// The totals of some numbers.
 ///
 /// They know their own [`Fold`], so a node that has no shard, and so has seen no type, can merge them.
-#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
-#[repr(C)]
+#[derive(Clone, Copy, PartialEq)]
 pub struct Totals {
     /// How many there are, below the number of their fold.
     rows_and_fold: u64,
@@ -138,22 +150,56 @@ pub struct Totals {
     pub(super) state: State,
 }
 
+/// [`Totals`] in their first so many words, as each vertex keeps them. Those of no number are all zeros, which take no room in a message.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(transparent)]
+pub struct Packed<const WORDS: usize>([u64; WORDS]);
+
+impl<const WORDS: usize> Packed<WORDS> {
+    /// Those of no number.
+    pub const NOTHING: Self = Self([0; WORDS]);
+}
+
+impl<const WORDS: usize> From<Totals> for Packed<WORDS> {
+    #[inline(always)]
+    fn from(totals: Totals) -> Self {
+        debug_assert!(totals.state[WORDS - 2..].iter().all(|&word| word == 0), "its fold fits");
+        Self(std::array::from_fn(|at| match at {
+            0 => totals.rows_and_fold,
+            1 => totals.nulls,
+            _ => totals.state[at - 2],
+        }))
+    }
+}
+
+impl<const WORDS: usize> From<Packed<WORDS>> for Totals {
+    #[inline(always)]
+    fn from(Packed(words): Packed<WORDS>) -> Self {
+        Self { rows_and_fold: words[0], nulls: words[1], state: padded(&words[2..]) }
+    }
+}
+
 const OVERFLOWED: u64 = u64::MAX;
 const ROW_BITS: u32 = 61;
 
 impl Totals {
     /// Those of no number.
-    pub const NOTHING: Self = Self { rows_and_fold: 0, nulls: 0, state: [0; 4] };
+    pub const NOTHING: Self = Self { rows_and_fold: 0, nulls: 0, state: [0; STATE_WORDS] };
+    /// The words in which they are [packed](Packed), unless their fold is [`Fold::Spread`].
+    pub const NARROW: usize = 2 + Fold::Sum.state_words();
+    /// The words in which any are packed.
+    pub const WIDE: usize = 2 + STATE_WORDS;
 
     #[inline]
     pub(super) fn new(fold: Fold, rows: u64, nulls: u64, state: State) -> Self {
         Self { rows_and_fold: (fold as u64) << ROW_BITS | rows, nulls, state }
     }
 
-    /// Those of up to a few thousand numbers, which are in these words.
+    /// Those of the numbers in these words.
     #[inline]
     pub fn of(fold: Fold, terms: &[u64]) -> Self {
         match fold {
+            Fold::Count => Self::folding(Fold::Count, terms),
             Fold::Sum => Self::adding(terms),
             Fold::ExactSum => Self::folding(Fold::ExactSum, terms),
             Fold::Extremes => Self::folding(Fold::Extremes, terms),
@@ -165,7 +211,7 @@ impl Totals {
     /// Those of so many zeros.
     #[inline]
     pub fn of_zeros(rows: u64) -> Self {
-        Self::new(Fold::Sum, rows, 0, [0; 4])
+        Self::new(Fold::Count, rows, 0, State::default())
     }
 
     /// Those of one number.
@@ -179,37 +225,26 @@ impl Totals {
     /// It is inlined so that each fold has a loop of its own.
     #[inline(always)]
     fn folding(fold: Fold, terms: &[u64]) -> Self {
-        let mut state = [0; 4];
+        let mut state = State::default();
         let mut count = 0;
         for term in terms.chunks_exact(fold.term_words()) {
             let of_term = fold.state_of(term);
-            state = fold.merge([state, of_term.unwrap_or_default()], [count, of_term.is_some().into()]);
+            state = fold.merge(state, of_term.unwrap_or_default());
             count += u64::from(of_term.is_some());
         }
         Self::counted(fold, terms, count, state)
     }
 
-    /// So few floats lose too little in rounding to be worth keeping.
+    /// The commonest fold has no use for most of a state.
     #[inline]
     fn adding(terms: &[u64]) -> Self {
-        // A NULL and an overflow are NaNs, so a finite sum has met neither.
-        let (fours, rest) = terms.as_chunks::<4>();
-        let sums = fours
-            .iter()
-            .fold([0.0; 4], |sums, terms| std::array::from_fn(|at| sums[at] + f64::from_bits(terms[at])));
-        let sum = rest
-            .iter()
-            .fold((sums[0] + sums[1]) + (sums[2] + sums[3]), |sum, &term| sum + f64::from_bits(term));
-        if sum.is_finite() {
-            return Self::new(Fold::Sum, terms.len() as u64, 0, [sum.to_bits(), 0, 0, 0]);
-        }
-        let mut sum = 0.0;
+        let mut sum = FloatSum::NOTHING;
         let mut count = 0;
-        for &term in terms {
-            sum += Number(term).get().unwrap_or(0.0);
-            count += u64::from(Number(term).get().is_some());
+        for float in terms.iter().filter_map(|&term| Number(term).get()) {
+            sum = sum.plus(FloatSum::of(float));
+            count += 1;
         }
-        Self::counted(Fold::Sum, terms, count, [f64::to_bits(sum), 0, 0, 0])
+        Self::counted(Fold::Sum, terms, count, of_sums(sum, SquareSum::NOTHING))
     }
 
     /// Those of some `terms`, of which `count` are numbers and have this `state`.
@@ -246,29 +281,22 @@ impl Totals {
     /// The same, for a caller that knows their fold.
     #[inline(always)]
     pub fn plus_by(self, fold: Fold, other: Self) -> Self {
-        let state = fold.merge([self.state, other.state], [self.count(), other.count()]);
+        let state = fold.merge(self.state, other.state);
         Self::new(fold, self.rows() + other.rows(), self.nulls.saturating_add(other.nulls), state)
-    }
-
-    #[inline]
-    pub(super) fn float_sum(self) -> f64 {
-        let sum = f64::from_bits(self.state[0]);
-        if sum.is_finite() { sum + f64::from_bits(self.state[1]) } else { sum }
     }
 
     fn exact_sum(self) -> i256 {
         i256::from_parts(joined(self.state)[0], (self.state[2] as i64).into())
     }
 
-    /// The sum of numbers of any type, as a float.
-    fn rounded_sum(self, numbers: Numbers) -> f64 {
+    /// The float that is nearest to the mean of one or more numbers.
+    fn mean(self, numbers: Numbers) -> f64 {
         if numbers.is_float() {
-            return self.float_sum();
+            return sums_of(self.state).0.over(self.count());
         }
-        let sum = self.exact_sum();
-        let (low, high) = sum.to_parts();
-        let units = sum.to_i128().map_or_else(|| high as f64 * 2f64.powi(128) + low as f64, |it| it as f64);
-        if let Numbers::Decimals([_, scale]) = numbers { units / 10f64.powi(scale.into()) } else { units }
+        let scale = numbers.precision().map_or(0, |[_, scale]| scale);
+        let [count, unit] = [self.count().into(), 10i128.pow(scale.into())].map(i256::from_i128);
+        nearest(self.exact_sum(), count.wrapping_mul(unit), 0)
     }
 }
 
@@ -299,8 +327,7 @@ impl Function {
     pub fn purpose(self) -> Purpose {
         match self {
             Self::CountRows | Self::Count => Purpose::Presence,
-            Self::Average => Purpose::Number,
-            Self::Sum | Self::Total => Purpose::Sum,
+            Self::Sum | Self::Total | Self::Average => Purpose::Sum,
             Self::Least | Self::Greatest => Purpose::Extreme,
             Self::Deviation => Purpose::Spread,
         }
@@ -309,7 +336,7 @@ impl Function {
     /// How many words of its [`Cell`] may be other than zero.
     #[inline]
     pub fn words(self) -> usize {
-        self.purpose().term_words()
+        if self == Self::Average { 1 } else { self.purpose().term_words() }
     }
 
     /// The [words](Self::words) of all of some functions.
@@ -321,9 +348,9 @@ impl Function {
     #[inline]
     pub fn gives(self, numbers: Numbers) -> Numbers {
         match (self, numbers) {
-            (Self::CountRows | Self::Count, _) | (Self::Sum | Self::Total, Numbers::Booleans) => {
-                Numbers::Integers
-            }
+            (Self::CountRows | Self::Count, _)
+            | (Self::Sum | Self::Total, Numbers::Booleans)
+            | (Self::Total, Numbers::Nulls) => Numbers::Integers,
             (Self::Sum | Self::Total, Numbers::Decimals([_, scale])) => {
                 Numbers::Decimals([USUAL_DIGITS as u8, scale])
             }
@@ -352,21 +379,20 @@ impl Function {
         match self {
             Self::CountRows => [totals.rows(), 0],
             Self::Count => [count, 0],
-            Self::Sum | Self::Total if is_float => float(totals.float_sum()),
+            Self::Sum | Self::Total if is_float => float(sums_of(totals.state).0.value()),
             Self::Sum | Self::Total => {
                 let fits =
                     |&sum: &i128| matches!(numbers, Numbers::Decimals(_)) || i64::try_from(sum).is_ok();
                 totals.exact_sum().to_i128().filter(fits).map_or(Units::OVERFLOWED, Units::of).0
             }
-            Self::Average => float(totals.rounded_sum(numbers) / count as f64),
+            Self::Average => float(totals.mean(numbers)),
             Self::Greatest if is_float => float(float_of(totals.state[0])),
             Self::Least if is_float => float(float_of(!totals.state[1])),
             Self::Greatest => units_of(joined(totals.state)[0]),
             Self::Least => units_of(!joined(totals.state)[1]),
             Self::Deviation => {
-                let [mean, _, root, _] = totals.state.map(f64::from_bits);
-                let is_defined = mean.is_finite() && root.is_finite();
-                float(if is_defined { root / ((count - 1) as f64).sqrt() * SPREAD_UNIT } else { f64::NAN })
+                let (sum, squares) = sums_of(totals.state);
+                float(sum.deviation(squares, count))
             }
         }
     }
@@ -374,6 +400,8 @@ impl Function {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
     fn one_by_one(fold: Fold, terms: impl IntoIterator<Item = Cell>) -> Totals {
@@ -413,6 +441,36 @@ mod tests {
                 assert_eq!(sum(&[most, 2 * most.signum()]), Units::OVERFLOWED);
                 assert_eq!(sum(&[most; 4]), Units::OVERFLOWED);
             }
+        }
+    }
+
+    proptest! {
+        #[test]
+        fn totals_of_floats_have_the_same_bits_in_any_order_and_grouping(
+            (floats, shuffled) in prop::collection::vec((-1.0..1.0, -200..200), 2..40)
+                .prop_map(|parts| Vec::from_iter(parts.into_iter().map(|(it, power): (f64, _)| it * 1.5f64.powi(power))))
+                .prop_flat_map(|floats| (Just(floats.clone()), Just(floats).prop_shuffle())),
+            group in 1usize..9,
+        ) {
+            let words = Vec::from_iter(shuffled.iter().map(|&it| Number::of(it).0));
+            for function in [Function::Sum, Function::Average, Function::Deviation] {
+                let fold = Fold::of(function.purpose(), Numbers::Floats);
+                let grouped = words.chunks(group).map(|terms| Totals::of(fold, terms)).reduce(Totals::plus).unwrap();
+                let expected = float(function, fold, floats.iter().copied());
+                prop_assert_eq!(function.of(grouped, Numbers::Floats)[0], expected.to_bits());
+            }
+            let error = float(Function::Sum, Fold::Sum, floats.iter().copied()) - floats.iter().sum::<f64>();
+            prop_assert!(error.abs() <= 1e-14 * floats.iter().map(|it| it.abs()).sum::<f64>());
+        }
+
+        #[test]
+        fn equal_amounts_are_their_own_mean_and_have_no_deviation(cents: i64, count in 2usize..12) {
+            let amount: f64 = format!("{cents}e-2").parse().unwrap();
+            let numbers = Numbers::Decimals([38, 2]);
+            let fold = Fold::of(Function::Average.purpose(), numbers);
+            let totals = one_by_one(fold, vec![Units::of(cents.into()).0; count]);
+            prop_assert_eq!(Function::Average.of(totals, numbers)[0], amount.to_bits());
+            prop_assert_eq!(float(Function::Deviation, Fold::Spread, vec![amount; count]), 0.0);
         }
     }
 

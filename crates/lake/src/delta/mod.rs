@@ -141,7 +141,7 @@ fn type_of(field: &StructField) -> Type {
     Type::Plain(match field.data_type().as_primitive_opt() {
         Some(Boolean) => Kind::Bool,
         Some(Byte | Short | Integer | Long) => Kind::Int,
-        Some(Decimal(decimal)) if decimal.scale() == 0 => Kind::Int,
+        Some(Decimal(decimal)) if decimal.scale() == 0 => return Type::WholeDecimal,
         Some(Decimal(decimal)) => return Type::Decimal([decimal.precision(), decimal.scale()]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,

@@ -224,11 +224,9 @@ impl Log<'_> {
     fn key(&self, ids: &[i32]) -> Option<Arc<[KeyColumn]>> {
         let column = |&id: &i32| {
             let field = self.schema.as_struct().field_by_id(id)?;
-            let is_decimal =
-                matches!(field.field_type.as_primitive_type(), Some(spec::PrimitiveType::Decimal { .. }));
             let kind = match type_of(&field.field_type) {
                 // A whole decimal may be too wide for an integer.
-                Type::Plain(_) if is_decimal => Kind::Text,
+                Type::WholeDecimal => Kind::Text,
                 Type::Plain(kind) if kind != Kind::Float => kind,
                 Type::Uuid => Kind::Text,
                 _ => return None,

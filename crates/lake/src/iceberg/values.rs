@@ -12,7 +12,8 @@ pub fn type_of(declared: &spec::Type) -> Type {
     use PrimitiveType::*;
     Type::Plain(match declared.as_primitive_type() {
         Some(Boolean) => Kind::Bool,
-        Some(Int | Long | Decimal { scale: 0, .. }) => Kind::Int,
+        Some(Int | Long) => Kind::Int,
+        Some(Decimal { scale: 0, .. }) => return Type::WholeDecimal,
         Some(Decimal { precision, scale }) => return Type::Decimal([*precision as u8, *scale as u8]),
         Some(Float) => return Type::Float32,
         Some(Double) => Kind::Float,

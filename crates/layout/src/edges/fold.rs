@@ -4,9 +4,7 @@ use std::ops::Range;
 
 use phantom_format::columns::Bitmap;
 use phantom_format::columns::bits::BitPacker;
-use phantom_format::jobs::Wanted;
-
-use super::exact_sum::ExactSum;
+use phantom_format::jobs::{FloatSum, Wanted};
 
 /// The values of some consecutive edges, in the form in which they are sent and kept. The first and the last of those edges may
 /// have further rows elsewhere.
@@ -16,7 +14,7 @@ pub struct Folded {
     /// Unless only [presence](Wanted::Presence) is wanted, a word for each of those, which is never 0. It is the complement of a weight's
     /// bits, or a [`TimesWord`].
     pub words: Vec<u64>,
-    /// The times that the words point at, or the [`ExactSum`] of the first word and of the last.
+    /// The times that the words point at, or the [`FloatSum`] of the first word and of the last.
     pub rest: Vec<u64>,
 }
 
@@ -89,7 +87,7 @@ impl Folded {
             }
             _ => firsts.iter().map(|&weight| weight_word(f64::from_bits(weight))).collect(),
         };
-        let mut outer_sums = [first, last].map(|weight| ExactSum::of(f64::from_bits(weight)));
+        let mut outer_sums = [first, last].map(|weight| FloatSum::of(f64::from_bits(weight)));
         let mut times = Vec::new();
         for later in later.chunk_by(|a, b| a.0 == b.0) {
             let place = later[0].0;
@@ -101,11 +99,11 @@ impl Folded {
                     keep_times(&mut times, &mut folded.rest).0
                 }
                 Wanted::Sum(_) => {
-                    let sum = values
-                        .fold(ExactSum::default(), |sum, it| sum.plus(ExactSum::of(f64::from_bits(it))));
+                    let sum =
+                        values.fold(FloatSum::NOTHING, |sum, it| sum.plus(FloatSum::of(f64::from_bits(it))));
                     let ends = outer_sums.iter_mut().zip([0, firsts.len() - 1]);
                     ends.filter(|&(_, end)| end == place).for_each(|(outer, _)| *outer = sum);
-                    weight_word(sum.value())
+                    sum_word(sum)
                 }
                 _ => values.fold(0, |least, it| least.max(weight_word(f64::from_bits(it)))),
             };
@@ -160,8 +158,14 @@ fn part_rows(
 
 /// The lighter weight has the greater word, and the complement of 0 is a NaN.
 #[inline]
-pub(super) fn weight_word(weight: f64) -> u64 {
+fn weight_word(weight: f64) -> u64 {
     !weight.abs().to_bits()
+}
+
+/// That of a sum of weights, or of the largest float if the sum is larger.
+#[inline]
+pub(super) fn sum_word(sum: FloatSum) -> u64 {
+    weight_word(sum.value().min(f64::MAX))
 }
 
 /// Appends the distinct times to an array, in order.

@@ -8,7 +8,6 @@
 
 mod common;
 mod differences;
-mod exact_sum;
 mod fold;
 mod kept;
 mod numbers;

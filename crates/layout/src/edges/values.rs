@@ -6,13 +6,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use phantom_format::columns::{Bitmap, Kind};
-use phantom_format::jobs::Wanted;
+use phantom_format::jobs::{FloatSum, Wanted};
 use phantom_runtime::memory::with_room;
 use phantom_runtime::{Pages, Workers};
 
 use super::differences::Shared;
-use super::exact_sum::ExactSum;
-use super::fold::{Folded, TimesWord, weight_word};
+use super::fold::{Folded, TimesWord, sum_word};
 
 /// What a job has [wanted](Wanted) of each edge, by the edge's [number](super::EdgeOrder). The job's `edge_where` has been applied, and its
 /// `where` has not.
@@ -230,7 +229,7 @@ impl Filling<'_> {
         workers.map(self.parts.into_inner(), |(edge, parts)| {
             let word = if let Wanted::Sum(_) = self.wanted {
                 let sums = parts.iter().map(|part| bytemuck::cast_slice(part)[0]);
-                let word = weight_word(sums.fold(ExactSum::default(), ExactSum::plus).value());
+                let word = sum_word(sums.fold(FloatSum::NOTHING, FloatSum::plus));
                 self.range.add(&[word]);
                 word
             } else {

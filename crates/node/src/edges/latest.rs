@@ -64,6 +64,10 @@ pub fn pick(
             let start = left.end.saturating_sub(at_once).max(left.start);
             let positions = Vec::from_iter(start..left.end);
             let times = latest.time.map(|time| band.column(time, &positions));
+            // Text in an untyped column is left to a scan, which says what is wrong.
+            if times.as_ref().is_some_and(|it| it.string_parts().is_some() && it.null_count() < it.len()) {
+                return None;
+            }
             let time_at = |position: u32| time_in(times.as_ref(), (position - start) as usize);
             let cutoff = picked.cutoff().map(|&(time, ..)| time).filter(|_| !tests_all);
             let later = Vec::from_iter(positions.into_iter().filter(|&it| Some(time_at(it)) > cutoff));

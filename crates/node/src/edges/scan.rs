@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 
-use phantom_filter::{Filter, Predicate};
+use phantom_filter::{Filter, Predicate, check_times};
 use phantom_format::columns::{Column, Field};
 use phantom_format::graph::{Piece, ROWS_A_CHUNK, ShardId, Topology};
 use phantom_protocol::{EdgeQuery, Fault};
@@ -218,7 +218,11 @@ impl<'a> Scan<'a> {
             return self.passing(origin, rows).await;
         };
         let times = match latest.time.zip(origin.chunk) {
-            Some((time, (stored, chunk))) => Some(stored.column(chunk, time).await?),
+            Some((time, (stored, chunk))) => {
+                let times = stored.column(chunk, time).await?;
+                check_times(&self.query.snapshot.edge_fields[time], &times).map_err(Fault::Input)?;
+                Some(times)
+            }
             None => None,
         };
         let shards = [ShardId(self.shard.route.shard), origin.other];

@@ -135,6 +135,7 @@ async fn select(
         let [mut facts, selected] = plan.sift(&in_graph, column).map_err(Error::Input)?;
         if let Some(time) = &plan.time {
             let times = column(&time.name);
+            phantom_filter::check_times(time, times).map_err(Error::Input)?;
             facts = times
                 .as_array()
                 .nulls()

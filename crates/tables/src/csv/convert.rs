@@ -6,7 +6,7 @@ use super::plain::Run;
 use crate::split::Table;
 use crate::text::cell::{Cell, excerpt};
 use crate::text::nulls::{self, Nulls};
-use crate::text::value;
+use crate::text::{amounts, value};
 
 /// One of a table's fields, as one file's cells are read into it.
 pub struct Target<'a> {
@@ -20,6 +20,8 @@ pub struct Target<'a> {
     is_digits: bool,
     /// Whether another field holds its digits.
     has_digits: bool,
+    /// Whether it holds numbers with fractions, and its user has not asked for floats.
+    takes_nan_for_null: bool,
     doubts_points: bool,
     /// Whether it holds numbers or times in a notation that is not plain.
     is_respelled: bool,
@@ -35,6 +37,9 @@ impl<'a> Target<'a> {
             is_chosen: table.chosen.contains(&field.name),
             is_digits: !field.is_visible(),
             has_digits: table.keeps_digits_of(&field.name),
+            takes_nan_for_null: !field.is_visible()
+                || table.keeps_digits_of(&field.name)
+                || (field.kind == Kind::Float && !table.chosen.contains(&field.name)),
             doubts_points: table.doubts_points.contains(&field.name),
             is_respelled: !table.notation.is_plain()
                 && (!matches!(field.kind, Kind::Text | Kind::Bytes) || !field.is_visible()),
@@ -67,8 +72,12 @@ impl<'a> Target<'a> {
     /// Adds the value of a property's `cell`, which is in plain spelling and not known to be NULL.
     #[inline]
     fn push_plain(&self, cell: Cell, column: &mut ColumnBuilder) -> Result<(), String> {
-        if self.is_digits {
-            let digits = str::from_utf8(cell.text).ok().and_then(decimal::digits);
+        if self.takes_nan_for_null && amounts::is_nan(cell.text) {
+            column.push(Value::Null);
+        } else if self.is_digits {
+            let name = decimal::owner(&self.field.name).unwrap_or_default();
+            let digits = amounts::digits(cell.text, name, self.field.places)
+                .map_err(|reason| format!("`{name}` {reason}"))?;
             column.push(digits.as_ref().map_or(Value::Null, |digits| Value::String(digits.as_bytes())));
         } else {
             column.push(property(cell, self)?);
@@ -215,7 +224,7 @@ fn misfit(text: &[u8], Field { name, kind, .. }: &Field, is_chosen: bool) -> Str
         Kind::Text => {
             return format!("`{name}` is not UTF-8; save the file as UTF-8, or pass --type {name}=bytes");
         }
-        _ if value::parse(text, Kind::Float).is_some() => "float",
+        _ if value::parse(text, Kind::Float).is_some() => "decimal",
         Kind::Date if value::parse(text, Kind::Timestamp).is_some() => "timestamp",
         Kind::Date | Kind::Timestamp if is_chosen => {
             return format!(

@@ -162,6 +162,7 @@ impl<'a> Surveyor<'a> {
         let is_whole = self.syntax.compression.is_some() || file.len <= sample_bytes;
         let places = if is_whole { 1 } else { PLACES_SAMPLED };
         sampler.read(&mut records, sample_bytes / places, false);
+        sampler.has_seen_all = is_whole && records.peek().is_ok_and(|rest| rest.is_empty());
         drop(records);
         for place in 1..places {
             let mut records = self.open((file.len / places * place).max(sampler.first.end))?;
@@ -291,6 +292,7 @@ struct Sampler<'a> {
     saw_bare_null: bool,
     /// Whether a malformed record had a backslash before a quote.
     needs_escape: bool,
+    has_seen_all: bool,
 }
 
 impl<'a> Sampler<'a> {
@@ -324,6 +326,7 @@ impl<'a> Sampler<'a> {
             saw_needed_quotes: false,
             saw_bare_field: false,
             saw_bare_null: false,
+            has_seen_all: false,
             needs_escape: records.has_escaped_quote && records.last_line > records.start,
         }
     }
@@ -408,6 +411,7 @@ impl<'a> Sampler<'a> {
         let has_decimal_commas = self.columns.iter().any(|column| column.floats.has_decimal_comma);
         for column in &mut self.columns {
             column.floats.conclude(dialect.syntax.delimiter, has_decimal_commas, column.has_integer);
+            column.amounts.is_partial = !self.has_seen_all;
         }
         let found =
             |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };

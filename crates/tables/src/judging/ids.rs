@@ -98,10 +98,12 @@ fn id_kind(chosen: Option<IdKind>, columns: &[(&File, &Found)]) -> Result<IdKind
             Evidence::Declared(Kind::Int | Kind::Float)
             | Evidence::Float32
             | Evidence::Decimal(_)
+            | Evidence::WholeDecimal
             | Evidence::Duration(_) => int_file = Some(file),
-            Evidence::Declared(Kind::Text | Kind::Bytes) | Evidence::Uuid | Evidence::Padded => {
-                text_file = Some(file)
-            }
+            Evidence::Declared(Kind::Text | Kind::Bytes)
+            | Evidence::Uuid
+            | Evidence::Padded
+            | Evidence::Ordered => text_file = Some(file),
             Evidence::Sampled(sample) => sampled.merge(sample),
             _ => {
                 return Err(Error::at(file, format!("the ids in `{name}` are neither integers nor strings")));

@@ -31,6 +31,7 @@ impl LoggedTable {
         let field = |phantom_lake::Column { name, declared, .. }: &phantom_lake::Column| {
             let field = match *declared {
                 Type::Plain(kind) => Field::new(name, kind),
+                Type::WholeDecimal => Field::new(name, Kind::Int),
                 Type::Char(_) => Field { is_padded: true, ..Field::new(name, Kind::Text) },
                 _ => return None,
             };
@@ -126,6 +127,7 @@ fn evidence(declared: Type) -> Evidence {
         Type::Plain(kind) => Evidence::Declared(kind),
         Type::Float32 => Evidence::Float32,
         Type::Decimal(precision) => Evidence::Decimal(precision),
+        Type::WholeDecimal => Evidence::WholeDecimal,
         Type::Char(_) => Evidence::Padded,
         Type::Uuid => Evidence::Uuid,
         Type::Unsupported => Evidence::Unsupported,

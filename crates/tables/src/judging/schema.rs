@@ -13,6 +13,7 @@ use super::ids::IdReading;
 use super::{ambiguities, edge_columns};
 use crate::spec::{Join, TYPE};
 use crate::survey::{Evidence, Found, by_name, sampled};
+use crate::text::amounts::MOST_PLACES;
 use crate::text::sample::wider;
 use crate::{Error, Input, left_out_for_ids};
 
@@ -180,33 +181,83 @@ fn fields<'a>(
         let has_doubles =
             chosen.is_some() || evidence().any(|it| matches!(it, Evidence::Declared(Kind::Float)));
         let has_narrow = kind == Kind::Float && evidence().any(is_narrow);
-        let is_decimal =
-            !has_doubles && !has_narrow && evidence().any(|it| matches!(it, Evidence::Decimal(_)));
+        let size = match input.decimals.get(name) {
+            Some(&Some(precision)) => Some(Size::chosen(precision)),
+            Some(None) => Size::of(&forms, true),
+            None if kind == Kind::Float && !has_doubles && !has_narrow => Size::of(&forms, false),
+            None => None,
+        };
+        let is_whole_decimal = kind == Kind::Int
+            && chosen.is_none()
+            && evidence().any(|it| matches!(it, Evidence::WholeDecimal));
+        if let Some(Size { places, .. }) = size {
+            digits.push(Field { places, ..Field::new(decimal::digits_name(name), Kind::Text) });
+        }
         fields.push(Field {
-            precision: precision(evidence()).filter(|_| is_decimal && kind == Kind::Float),
-            is_float32: has_narrow && (!has_doubles || evidence().all(is_narrow)),
+            precision: size.and_then(|size| size.precision),
+            places: size.map_or(is_whole_decimal.then_some(0), |size| size.places),
+            is_ordered: chosen.is_none() && evidence().any(|it| matches!(it, Evidence::Ordered)),
+            is_float32: has_narrow && size.is_none() && (!has_doubles || evidence().all(is_narrow)),
             is_untyped: chosen.is_none() && evidence().next().is_none(),
             is_padded: kind == Kind::Text && evidence().any(|it| matches!(it, Evidence::Padded)),
             ..Field::new(name, kind)
         });
-        if is_decimal {
-            digits.push(Field::new(decimal::digits_name(name), Kind::Text));
-        }
     }
     fields.extend(digits);
     Ok((fields, skipped))
 }
 
-/// What holds all the decimals and integers of a column, unless some file does not say how long its values are.
-fn precision<'a>(evidence: impl Iterator<Item = &'a Evidence>) -> Option<decimal::Precision> {
-    // A decimal without a fraction passes for an integer.
-    const OF_AN_INTEGER: [usize; 2] = [38, 0];
-    let declared = evidence.map(|evidence| match evidence {
-        Evidence::Decimal(precision) => Some(precision.map(usize::from)),
-        Evidence::Declared(Kind::Int) => Some(OF_AN_INTEGER),
-        _ => None,
-    });
-    decimal::covering(declared.collect::<Option<Vec<_>>>()?)
+/// What a decimal's [`Field`] says of its size.
+#[derive(Clone, Copy)]
+struct Size {
+    precision: Option<decimal::Precision>,
+    places: Option<u8>,
+}
+
+impl Size {
+    /// That of text with so many `places`. It is given no precision unless it `is_long`, so that it is written as doubles.
+    fn of_text(places: usize, is_long: bool) -> Self {
+        let places = places as u8;
+        Self { precision: is_long.then_some([decimal::USUAL_DIGITS as u8, places]), places: Some(places) }
+    }
+
+    fn chosen([digits, places]: decimal::Precision) -> Self {
+        Self::of_text(places.into(), usize::from(digits) > decimal::FLOAT_DIGITS)
+    }
+
+    /// That which holds a column's numbers in all its `forms`, if they are decimals, as they are if that type `is_chosen`.
+    fn of(forms: &[(&File, &Found)], is_chosen: bool) -> Option<Self> {
+        // A decimal without a fraction passes for an integer.
+        const OF_AN_INTEGER: [usize; 2] = [decimal::USUAL_DIGITS, 0];
+        let mut declared = Vec::new();
+        let mut is_decimal = is_chosen;
+        // Whether some file has values that are neither declared nor sampled, and whether any has sampled ones.
+        let mut has_unseen = false;
+        let mut has_text = false;
+        for (_, found) in forms {
+            match &found.kind {
+                Evidence::Decimal(precision) => {
+                    declared.push(precision.map(usize::from));
+                    is_decimal = true;
+                }
+                Evidence::Declared(Kind::Int) | Evidence::WholeDecimal => declared.push(OF_AN_INTEGER),
+                Evidence::Sampled(sample) => has_text |= sample.kind().is_some(),
+                _ => has_unseen = true,
+            }
+        }
+        if !has_text && !has_unseen && !declared.is_empty() {
+            return is_decimal.then(|| Self { precision: decimal::covering(declared), places: None });
+        }
+        let amounts = sampled(forms).amounts;
+        let others = declared.iter().map(|&[_, places]| places).chain(has_unseen.then_some(MOST_PLACES));
+        let places = amounts.places(is_chosen).map(|places| others.fold(places, usize::max));
+        match places.filter(|&places| places <= decimal::USUAL_DIGITS) {
+            Some(places) => Some(Self::of_text(places, amounts.has_long || (is_chosen && has_unseen))),
+            // The reader then names the value that does not fit.
+            None if is_chosen => Some(Self::of_text(MOST_PLACES, true)),
+            None => is_decimal.then_some(Self { precision: None, places: None }),
+        }
+    }
 }
 
 /// The `chosen` kind of a column, or else the narrowest that holds its values in all its `forms`, unless none can.
@@ -221,8 +272,8 @@ fn kind(forms: &[(&File, &Found)], chosen: Option<Kind>) -> Result<Option<Kind>,
         match &found.kind {
             Evidence::Declared(kind) => kinds.push((file, *kind)),
             Evidence::Decimal(_) | Evidence::Float32 => kinds.push((file, Kind::Float)),
-            Evidence::Uuid | Evidence::Padded => kinds.push((file, Kind::Text)),
-            Evidence::Duration(_) => kinds.push((file, Kind::Int)),
+            Evidence::Uuid | Evidence::Padded | Evidence::Ordered => kinds.push((file, Kind::Text)),
+            Evidence::Duration(_) | Evidence::WholeDecimal => kinds.push((file, Kind::Int)),
             Evidence::Sampled(_) => {}
             Evidence::Unsupported => return Ok(None),
         }

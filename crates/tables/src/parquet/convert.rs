@@ -16,8 +16,9 @@ use arrow_buffer::{OffsetBuffer, i256};
 use arrow_schema::{ArrowError, DataType, TimeUnit};
 use parquet::basic::{ConvertedType, LogicalType, Type as PhysicalType};
 use parquet::schema::types::ColumnDescriptor;
-use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, decimal, time};
+use phantom_format::columns::{Column, ColumnBuilder, Kind, Value, time};
 
+use crate::text::amounts;
 use crate::text::value::{self, EXACT_FLOATS};
 
 /// A row that a column of the planned kind cannot hold.
@@ -61,8 +62,10 @@ pub struct Target {
     pub kind: Kind,
     /// Whether the user chose the kind. Only then is a value rounded that it could not otherwise hold.
     pub is_chosen: bool,
-    /// Whether it is to be the [digits](decimal) of the file's column.
+    /// Whether it is to be the [digits](phantom_format::columns::decimal) of the file's column.
     pub is_digits: bool,
+    /// The most places that those may have, unless the files' own types bound them.
+    pub places: Option<u8>,
     /// Whether its table's log says that it holds UUIDs.
     pub is_uuid: bool,
     /// How many characters that log says its text is padded to.
@@ -76,7 +79,7 @@ pub fn from_arrow(array: &dyn Array, column: &ColumnDescriptor, target: Target) 
     let name = column.name();
     Ok(match (array.data_type(), kind) {
         _ if array.logical_null_count() == array.len() => Column::nulls(kind, array.len()),
-        _ if target.is_digits => digits(array),
+        _ if target.is_digits => digits(array, name, target.places)?,
         (Type::FixedSizeBinary(_), _) if column.physical_type() == PhysicalType::INT96 => {
             let times = array.as_fixed_size_binary().iter().map(|bytes| bytes.map(int96_nanos));
             nanoseconds(times, name, target)?
@@ -232,7 +235,7 @@ fn too_wide(row: usize, value: impl Display) -> Misfit {
     Misfit {
         row,
         reason: format!(
-            "is {value}, which is not an int64; read ids as text with --string-ids, and an amount with --type COLUMN=float"
+            "is {value}, which is not an int64; read ids as text with --string-ids, and an amount with --type COLUMN=decimal"
         ),
     }
 }
@@ -259,29 +262,39 @@ pub fn most_digits(column: &ColumnDescriptor) -> usize {
     }
 }
 
-/// The [digits](decimal) of an array of decimals or of integers.
-fn digits(array: &dyn Array) -> Column {
-    fn of<T: ArrowPrimitiveType<Native: Display>>(array: &dyn Array, scale: i8) -> Column {
+/// The [digits](phantom_format::columns::decimal) of an array of numbers or of their text, each of which must fit so many `places`.
+fn digits(array: &dyn Array, name: &str, places: Option<u8>) -> Result<Column, Misfit> {
+    type Texts<'a> = Box<dyn Iterator<Item = Option<String>> + 'a>;
+
+    fn spelled<T: ArrowPrimitiveType<Native: Display>>(array: &dyn Array, scale: i8) -> Texts<'_> {
         let scale = scale.max(0) as usize;
-        let with_point = |number: T::Native| {
+        let with_point = move |number: T::Native| {
             let mut text = number.to_string();
-            let first = usize::from(text.starts_with('-'));
-            text.insert_str(first, &"0".repeat(scale.saturating_sub(text.len() - first)));
-            text.insert(text.len() - scale, '.');
+            if scale > 0 {
+                let first = usize::from(text.starts_with('-'));
+                text.insert_str(first, &"0".repeat(scale.saturating_sub(text.len() - first)));
+                text.insert(text.len() - scale, '.');
+            }
             text
         };
-        Column::Text(
-            array.as_primitive::<T>().iter().map(|number| decimal::digits(&with_point(number?))).collect(),
-        )
+        Box::new(array.as_primitive::<T>().iter().map(move |number| number.map(with_point)))
     }
 
-    match *array.data_type() {
-        DataType::Decimal128(_, scale) => of::<Decimal128Type>(array, scale),
-        DataType::Decimal256(_, scale) => of::<Decimal256Type>(array, scale),
-        DataType::Int64 => of::<Int64Type>(array, 0),
-        DataType::UInt64 => of::<UInt64Type>(array, 0),
-        _ => Column::nulls(Kind::Text, array.len()),
-    }
+    let texts = match *array.data_type() {
+        DataType::Decimal128(_, scale) => spelled::<Decimal128Type>(array, scale),
+        DataType::Decimal256(_, scale) => spelled::<Decimal256Type>(array, scale),
+        DataType::Int64 => spelled::<Int64Type>(array, 0),
+        DataType::UInt64 => spelled::<UInt64Type>(array, 0),
+        DataType::Float64 => spelled::<Float64Type>(array, 0),
+        DataType::Float16 | DataType::Float32 => return Err(unreadable(array, "decimal")),
+        DataType::Utf8 => Box::new(array.as_string::<i32>().iter().map(|text| text.map(str::to_owned))),
+        _ => return Ok(Column::nulls(Kind::Text, array.len())),
+    };
+    let of_row = |(row, text): (usize, Option<String>)| match text {
+        Some(text) => amounts::digits(text.as_bytes(), name, places).map_err(|reason| Misfit { row, reason }),
+        None => Ok(None),
+    };
+    texts.enumerate().map(of_row).collect::<Result<_, _>>().map(Column::Text)
 }
 
 fn parse_decimal(digits: impl Display, scale: i8) -> f64 {
@@ -368,7 +381,7 @@ fn parse_strings(
     Ok(column.finish())
 }
 
-fn unreadable(array: &dyn Array, kind: Kind) -> Misfit {
+fn unreadable(array: &dyn Array, kind: impl Display) -> Misfit {
     Misfit { row: 0, reason: format!("is of type {}, which cannot be read as {kind}", array.data_type()) }
 }
 

@@ -255,6 +255,8 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
             {
                 Evidence::Decimal([digits, scale as u8])
             }
+            DataType::Decimal128(_, 0) | DataType::Decimal256(_, 0) => Evidence::WholeDecimal,
+            DataType::Utf8 if let Some(Hint::Ordered) = hints.get(&number) => Evidence::Ordered,
             DataType::Float16 | DataType::Float32 => Evidence::Float32,
             DataType::Int64 if let Some(Hint::Duration(unit)) = hints.get(&number) => {
                 Evidence::Duration(unit.clone())

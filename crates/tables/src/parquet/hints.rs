@@ -1,5 +1,5 @@
-//! Finds the columns that hold durations, pandas' periods or Polars' integers of 128 bits. Parquet has no such types, so Arrow stores bare
-//! integers or bytes, and notes what they mean in a schema of its own.
+//! Finds the columns that hold durations, pandas' periods, ordered categories or Polars' integers of 128 bits. Parquet has no such types, so
+//! Arrow stores bare integers or bytes, and notes what they mean in a schema of its own.
 //!
 //! That schema is looked at where it lies. Its parts may refer to one another, so a parsed copy could be of any size.
 
@@ -17,6 +17,7 @@ pub enum Hint {
     /// Whole numbers of this unit.
     Duration(String),
     WideInteger,
+    Ordered,
 }
 
 /// The hint for each such column among the columns, by their numbers. There are none if the `encoded` schema cannot be read.
@@ -33,6 +34,10 @@ pub fn read(encoded: &[u8]) -> Option<BTreeMap<usize, Hint>> {
             return Some((number, Hint::WideInteger));
         }
         let noted = |key| field.custom_metadata()?.iter().find(|pair| pair.key() == Some(key))?.value();
+        let is_enum = ["_PL_ENUM_VALUES", "_PL_ENUM_VALUES2"].into_iter().any(|key| noted(key).is_some());
+        if is_enum || field.dictionary().is_some_and(|dictionary| dictionary.isOrdered()) {
+            return Some((number, Hint::Ordered));
+        }
         if noted("ARROW:extension:name") == Some("pandas.period") {
             let settings: BTreeMap<&str, &str> =
                 serde_json::from_str(noted("ARROW:extension:metadata")?).ok()?;

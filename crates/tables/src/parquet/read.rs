@@ -136,6 +136,7 @@ impl Reader {
                     kind: field.kind,
                     is_chosen,
                     is_digits: !field.is_visible(),
+                    places: field.places,
                     is_uuid,
                     width: self.open.split.width_of(field),
                 };

@@ -108,7 +108,12 @@ impl Split {
         let must_agree =
             |field: &Field| self.entry().is_none() && self.table.partly_in_folders.contains(&field.name);
         let batches = Filled::wrap(batches, &self.file, &pinned.table.fields, constant, must_agree)?;
-        let bind = |text| Filter::parse(text)?.bind(&self.table.fields);
+        let bind = |text| {
+            let mut fields = self.table.fields.clone();
+            // Padded ones have yet to lose their spaces.
+            fields[..self.table.ids].iter_mut().for_each(|id| id.is_id = !id.is_padded);
+            Filter::parse(text)?.bind(&fields)
+        };
         Ok((batches, self.table.filter.as_deref().map(bind).transpose().map_err(bad_filter)?))
     }
 }

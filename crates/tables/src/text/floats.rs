@@ -85,7 +85,7 @@ impl Floats {
         {
             return Some(format!(
                 "`{name:.200}` has {number:?}, whose point may part thousands; if it does, pass --decimal-comma, \
-                 and if it is a decimal point, pass --type {name:.200}=float"
+                 and if it is a decimal point, pass --type {name:.200}=decimal"
             ));
         }
         let code = self.code.as_ref().filter(|_| !self.has_other)?;

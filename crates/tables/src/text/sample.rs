@@ -2,6 +2,7 @@
 
 use phantom_format::columns::{Kind, time};
 
+use super::amounts::Amounts;
 use super::cell::excerpt;
 use super::floats::Floats;
 use super::notation::Notation;
@@ -36,6 +37,7 @@ pub struct Sample {
     /// Whether one was a number that is not whole.
     pub has_fraction: bool,
     pub floats: Floats,
+    pub amounts: Amounts,
     /// Whether one was a whole number with a plus sign, as a telephone number is.
     has_plus: bool,
     /// Whether one was a whole number that is not [written as it is printed](is_plain_integer).
@@ -55,6 +57,7 @@ impl Sample {
         if matches!(kind, Kind::Int | Kind::Float) {
             let is_integer = kind == Kind::Int || is_whole(text);
             self.numbers += 1;
+            self.amounts.add(text);
             self.has_integer |= is_integer;
             self.has_fraction = self.has_fraction || (!is_integer && whole_float(text).is_none());
             self.has_plus |= is_integer && text[0] == b'+';
@@ -111,6 +114,7 @@ impl Sample {
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         self.spelled_null = self.spelled_null.take().or_else(|| other.spelled_null.clone());
         self.floats.merge(&other.floats);
+        self.amounts.merge(&other.amounts);
         self.has_word |= other.has_word;
         self.has_code |= other.has_code;
         self.has_integer |= other.has_integer;

@@ -104,7 +104,8 @@ fn properties_get_the_narrowest_kind_that_holds_them() {
                     ,9,,,,,,GB,\n";
     let files = Files::new(&[("e", b""), ("v", vertices.as_bytes())]);
     let plan = files.input().plan().unwrap();
-    let kinds: Vec<_> = plan.fields.iter().map(|field| field.kind.to_string()).collect();
+    let kinds: Vec<_> =
+        plan.fields.iter().filter(|it| it.is_visible()).map(|it| it.kind.to_string()).collect();
     assert_eq!(kinds.join(" "), "integer float boolean date timestamp text text text");
     assert_eq!(
         rows_of(&plan).unwrap()[..2],
@@ -156,8 +157,8 @@ fn splits_share_out_every_row_once() {
 fn a_value_that_the_sample_missed_is_an_error_that_offers_a_way_out() {
     let files = big_vertex_file("1240000,0.5\n");
     assert_refused(&files.input(), "/v, line 1240002: `n` is \"0.5\"");
-    assert_refused(&files.input(), "--type n=float");
-    assert!(rows(&Input { types: [("n".to_owned(), Kind::Float)].into(), ..files.input() }).is_ok());
+    assert_refused(&files.input(), "--type n=decimal");
+    assert!(rows(&crate::told(files.input(), "--type=n=decimal")).is_ok());
 }
 
 /// A large table in which `field` starts a little before the second split, and between samples. Returns its other rows too.

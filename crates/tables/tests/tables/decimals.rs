@@ -97,8 +97,8 @@ fn a_column_that_is_named_as_a_decimals_digits_are_is_never_read() {
 }
 
 #[test]
-fn text_that_a_float_would_round_is_refused() {
-    let files = |value: &str| Files::new(&[("e", b""), ("v", format!("id,x\n1,0.5\n2,{value}").as_bytes())]);
+fn text_that_a_float_would_round_is_refused_among_floats() {
+    let files = |value: &str| Files::new(&[("e", b""), ("v", format!("id,x\n1,inf\n2,{value}").as_bytes())]);
     for long in ["9007199254740993.00", "-1234567890123456.78", "0.333333333333333333"] {
         assert_refused(&files(long).input(), "--type x=float");
     }

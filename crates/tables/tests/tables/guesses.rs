@@ -88,8 +88,8 @@ fn a_value_beyond_the_samples_loses_nothing_unless_its_kind_was_chosen() {
         ("90210", "-01", Kind::Int),
         ("0.5", "02134", Kind::Float),
         ("250.1", "042.1", Kind::Float),
-        ("0.5", "9007199254740993", Kind::Float),
-        ("0.5", "123456789012345678901234", Kind::Float),
+        ("1e-30", "9007199254740993", Kind::Float),
+        ("1e-30", "123456789012345678901234", Kind::Float),
         ("1970-01-01 00:00:01", "1970-01-01 00:00:00.0000001", Kind::Timestamp),
     ] {
         let files = beyond_samples("v", "id,x", &format!("1,{usual}"), &format!("2,{odd}"));

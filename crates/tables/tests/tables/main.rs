@@ -1,5 +1,6 @@
 //! Files are read as their authors meant them, and a bad one is an error that says where.
 
+mod amounts;
 mod arrangements;
 mod compound;
 mod csv;
@@ -29,7 +30,7 @@ mod writers;
 
 use std::fs;
 
-use phantom_format::columns::{Column, Value};
+use phantom_format::columns::{Column, Field, Value};
 use phantom_tables::{Chunk, Error, Input, Plan, Split, TextOptions};
 use tempfile::TempDir;
 
@@ -78,7 +79,7 @@ fn told(mut input: Input, flags: &str) -> Input {
             "--string-ids" => input.string_ids = true,
             "--type" => {
                 let (column, kind) = value.split_once('=').unwrap();
-                input.types.insert(column.to_owned(), kind.parse().unwrap());
+                input.choose_type(column.to_owned(), kind).unwrap();
             }
             _ => panic!("there is no flag {name}"),
         }
@@ -102,17 +103,25 @@ fn rows_of(plan: &Plan) -> Result<Vec<String>, Error> {
     let mut rows = Vec::new();
     for chunk in plan.edges.iter().chain(&plan.vertices).flat_map(Split::read) {
         let columns: Vec<Column> = match chunk? {
-            Chunk::Edges { src, dst, columns } => [vec![src.into(), dst.into()], columns].concat(),
-            Chunk::Vertices { ids, columns } => {
-                let visible = columns.into_iter().zip(&plan.fields).filter(|(_, field)| field.is_visible());
-                std::iter::once(ids.into()).chain(visible.map(|(column, _)| column)).collect()
+            Chunk::Edges { src, dst, columns } => {
+                [vec![src.into(), dst.into()], visible(columns, &plan.edge_fields)].concat()
             }
+            Chunk::Vertices { ids, columns } => [vec![ids.into()], visible(columns, &plan.fields)].concat(),
         };
         let row = |row| columns.iter().map(|column| show(column.get(row))).collect::<Vec<_>>().join(" ");
         rows.extend((0..columns[0].len()).map(row));
     }
     excerpts::check(plan);
     Ok(rows)
+}
+
+fn visible(columns: Vec<Column>, fields: &[Field]) -> Vec<Column> {
+    columns
+        .into_iter()
+        .zip(fields)
+        .filter(|(_, field)| field.is_visible())
+        .map(|(column, _)| column)
+        .collect()
 }
 
 fn show(value: Value) -> String {

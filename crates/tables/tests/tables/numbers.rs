@@ -35,33 +35,10 @@ fn a_number_after_a_tab_may_be_a_weight() {
 }
 
 #[test]
-fn an_amount_loses_no_cent() {
-    assert_settled(
-        vertices("id,x\n1,90071992547409.93").input(),
-        "--type=x=text",
-        &["1 '90071992547409.93'"],
-    );
-    assert_eq!(rows(&vertices("id,x\n1,90071992547409.94").input()).unwrap(), ["1 90071992547409.94"]);
-}
-
-#[test]
 fn a_decimal_comma_in_one_part_puts_the_points_of_another_in_doubt() {
     let files =
         Files::new(&[("e", b"src,dst\n"), ("v/a", b"id\tx\tfee\n1\t7\t0,5"), ("v/b", b"id\tx\n2\t3.125")]);
     assert_settled(files.input(), "--type=x=float", &["1 7.0 '0,5'", "2 3.125 NULL"]);
-}
-
-#[test]
-fn a_number_of_many_places_is_rounded_only_when_asked() {
-    for number in ["9.123456789012345", "12345678.123456788", "0.30000000000000001"] {
-        assert_settled(
-            vertices(&format!("id,x\n1,{number}")).input(),
-            "--type=x=text",
-            &[&format!("1 '{number}'")],
-        );
-    }
-    let floats = vertices("id,x\n1,0.10000000000000001\n2,0.30000000000000004");
-    assert_eq!(rows(&floats.input()).unwrap(), ["1 0.1", "2 0.30000000000000004"]);
 }
 
 #[test]

@@ -5,7 +5,7 @@ use itertools::Itertools;
 use phantom_format::jobs::Id;
 use serde::Deserialize;
 
-use super::totals;
+use super::{moments, totals};
 use crate::answer::{Answer, Values};
 use crate::filter::{Expression, Row, Scope, Used, double};
 use crate::rows::Passing;
@@ -39,8 +39,9 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, sources }: Parameter
         ("out_rows", count(true, <[Row]>::len)),
     ];
     let unused = Used::default();
-    if let Some(weight) =
-        weight.map(|text| Expression::parse(graph.graph, &unused, &text, Scope::Row)).transpose()?
+    if let Some(weight) = weight
+        .map(|text| Expression::parse(graph.graph, &unused, &text, Scope::Row).map(Expression::summed))
+        .transpose()?
     {
         let weigh = |&row: &Row| {
             let value = weight.value(row)?;
@@ -52,7 +53,7 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, sources }: Parameter
         for (name, is_source) in [("in_sum", false), ("out_sum", true)] {
             let sum = |v| {
                 let weights = passing.at(v, is_source).iter().map(weigh).chain([Ok(zero.clone())]);
-                totals::total(totals::sum(&weights.collect::<Result<Vec<_>>>()?)?)
+                totals::total(moments::apply("sum", &weights.collect::<Result<Vec<_>>>()?)?)
             };
             columns.push((name, Values::Totals((0..graph.selected.len()).map(sum).try_collect()?)));
         }

@@ -12,6 +12,7 @@ mod cycles;
 mod degree;
 mod kcore;
 mod leiden;
+mod moments;
 mod pagerank;
 mod rows;
 mod scc;

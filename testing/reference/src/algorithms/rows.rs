@@ -11,7 +11,8 @@ use phantom_format::columns::time::spells_a_date;
 use rayon::prelude::*;
 use serde::Deserialize;
 
-use super::totals::{self, Estimate};
+use super::moments::Estimate;
+use super::totals;
 use super::tree::Tree;
 use crate::answer::{Answer, Table, Total, Values};
 use crate::filter::{Call, Expression, Outline, Row, Scope, Used};

@@ -3,20 +3,14 @@
 use std::cmp::Ordering;
 
 use anyhow::{Result, bail, ensure};
-use bigdecimal::BigDecimal;
 use itertools::Itertools;
 use rayon::prelude::*;
 
+use super::moments::{self, Estimate};
 use crate::answer::{Cell, Total, Values};
-use crate::filter::{Call, Outline, Row, Scope, Used, Width, decimal, double, exact};
+use crate::filter::{Call, Outline, Row, Scope, Used, Width, decimal, double};
 use crate::graph::Graph;
 use crate::value::Value;
-
-/// The promised error of a sum of floats, relative to the sum of its terms' sizes.
-pub const SUM_ERROR: f64 = 1e-9;
-
-/// A value, and the error that it may have if it is a float.
-pub type Estimate = (Value, f64);
 
 /// The column of a value. There are so many `groups`, and `rows_of` gives the rows of each. `group_of` says which is a vertex's.
 pub fn column(
@@ -44,7 +38,7 @@ pub fn column(
     Ok(Values::Totals(group_of.map(of_vertex).try_collect()?))
 }
 
-/// An expression's value in each of some `rows`, unless it overflows. Its error is what the errors of its calls can do to it, one at a time.
+/// An expression's value in each of some `rows`, unless it overflows. It may also be what the errors of its calls make of it, one at a time.
 pub fn calculate(
     (graph, used, scope): (&Graph, &Used, Scope),
     outline: &Outline,
@@ -71,22 +65,34 @@ pub fn calculate(
         rows.iter().map(|&row| expression.value(row)).collect()
     };
     let values = evaluate(0, 0.0)?;
-    let mut errors = vec![Some(0.0); values.len()];
+    let mut errors = vec![0.0; values.len()];
+    let mut others = vec![Vec::new(); values.len()];
     let is_rounded = |&call: &usize| estimates[call].iter().any(|&(_, error)| error > 0.0);
     for (call, sign) in (0..calls.len()).filter(is_rounded).cartesian_product([-1.0, 1.0]) {
-        for ((error, value), moved) in errors.iter_mut().zip(&values).zip(evaluate(call, sign)?) {
-            *error = match (value, &moved) {
-                (Value::Float(value), Value::Float(moved)) => {
-                    error.map(|it| it + (value - moved).abs().max(0.0))
-                }
-                _ => error.filter(|_| *value == moved),
-            };
+        let moves = evaluate(call, sign)?.into_iter().zip(evaluate(call, sign / 2.0)?);
+        for (row, (moved, halfway)) in moves.enumerate().filter(|(row, (moved, _))| *moved != values[*row]) {
+            match distance_without_jump(&values[row], &halfway, &moved) {
+                Some(distance) => errors[row] += distance,
+                None => others[row].push(moved),
+            }
         }
     }
-    let settle = |(value, error): (Value, Option<f64>)| {
-        error.map_or(Some(Total::Open), |error| total((value, error)).ok())
+    let settle = |((value, error), others): ((Value, f64), Vec<Value>)| {
+        let first = total((value, error)).ok()?;
+        let others = Vec::from_iter(others.into_iter().filter_map(|other| total((other, error)).ok()));
+        Some(if others.is_empty() { first } else { Total::OneOf([vec![first], others].concat()) })
     };
-    Ok(values.into_iter().zip(errors).map(settle).collect())
+    Ok(values.into_iter().zip(errors).zip(others).map(settle).collect())
+}
+
+/// How far a float has moved, unless it has jumped, as a `CASE` does at its threshold. One that has not is between its ends `halfway`.
+fn distance_without_jump(start: &Value, halfway: &Value, end: &Value) -> Option<f64> {
+    let (Value::Float(start), Value::Float(halfway), Value::Float(end)) = (start, halfway, end) else {
+        return None;
+    };
+    let distance = (end - start).abs();
+    let is_slight = distance <= 1e-6 * start.abs();
+    (is_slight || (halfway - start.midpoint(*end)).abs() <= 0.4 * distance).then_some(distance)
 }
 
 /// Any value of a call's type.
@@ -133,61 +139,12 @@ fn apply(call @ Call { function, .. }: &Call, rows: Vec<Row>) -> Result<Estimate
     let mut values: Vec<_> = rows.into_iter().map(|row| call.term(row)).try_collect()?;
     values.retain(|value| *value != Value::Null);
     ensure!(!values.contains(&Value::Overflow), "the argument of {function} overflows");
-    let count = values.len() as f64;
-    let rounded = || Ok::<_, anyhow::Error>(add(&values.iter().map(double).try_collect::<_, Vec<_>, _>()?));
     Ok(match function.as_str() {
         "count" => (Value::Int(values.len() as i64), 0.0),
         _ if values.is_empty() => (Value::Null, 0.0),
-        "sum" => sum(&values)?,
-        "avg" => rounded().map(|(sum, error)| (Value::Float(sum / count), error / count))?,
+        "sum" | "avg" | "stddev" | "stddev_samp" => moments::apply(function, &values)?,
         "min" => (values.into_iter().min_by(order).expect("there are some"), 0.0),
         "max" => (values.into_iter().max_by(order).expect("there are some"), 0.0),
-        _ if values.len() == 1 => (Value::Null, 0.0),
-        "stddev" | "stddev_samp" => deviation(&values.iter().map(double).try_collect::<_, Vec<_>, _>()?),
         other => bail!("there is no function {other:?}"),
     })
-}
-
-/// The sum of one or more numbers, which is exact unless they are floats.
-pub fn sum(values: &[Value]) -> Result<Estimate> {
-    let width = values.iter().filter_map(Width::of).max();
-    let Some(width @ (Width::Integer | Width::Decimal)) = width else {
-        let (sum, error) = add(&values.iter().map(double).try_collect::<_, Vec<_>, _>()?);
-        return Ok((Value::Float(sum), error));
-    };
-    let sum: BigDecimal = values.iter().map(decimal).sum::<Result<_>>()?;
-    Ok((exact_total(&sum, width)?, 0.0))
-}
-
-/// A sum of integers or of decimals as a value, which may be an overflow.
-pub fn exact_total(sum: &BigDecimal, width: Width) -> Result<Value> {
-    match width {
-        Width::Integer => Ok(sum.to_plain_string().parse().map_or(Value::Overflow, Value::Int)),
-        _ => exact(sum),
-    }
-}
-
-/// A sum of floats and its promised error. Adding in a balanced tree keeps the reference's own error far below that.
-fn add(floats: &[f64]) -> (f64, f64) {
-    let sum = floats.iter().copied().tree_reduce(|a, b| a + b).unwrap_or(0.0);
-    (sum, SUM_ERROR * floats.iter().map(|float| float.abs()).sum::<f64>())
-}
-
-/// By the definition, in units of the largest distance from the mean, so that no square overflows. A distance itself may,
-/// so it is halved.
-fn deviation(floats: &[f64]) -> Estimate {
-    let count = floats.len() as f64;
-    let mean_of = |floats: &[f64]| add(&Vec::from_iter(floats.iter().map(|float| float / count))).0;
-    let mean = mean_of(floats);
-    let distances = Vec::from_iter(floats.iter().map(|float| float / 2.0 - mean / 2.0));
-    let unit = distances.iter().fold(f64::MIN_POSITIVE, |most, distance| most.max(distance.abs()));
-    let (squares, _) = add(&Vec::from_iter(distances.iter().map(|distance| (distance / unit).powi(2))));
-    let deviation = unit * (squares / (count - 1.0)).sqrt() * 2.0;
-    let size = mean_of(&Vec::from_iter(floats.iter().map(|float| float.abs())));
-    deviation_within(deviation, size)
-}
-
-/// A deviation and its promised error, if its terms have this average `size`.
-pub fn deviation_within(deviation: f64, size: f64) -> Estimate {
-    (Value::Float(deviation), 1e-6 * deviation.max(1.0) + 1e-12 * size)
 }

@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use anyhow::{Result, bail};
-use bigdecimal::BigDecimal;
 
-use super::totals::{Estimate, SUM_ERROR, deviation_within, exact_total, order};
-use crate::filter::{Width, decimal, double};
+use super::moments::{Estimate, Moments};
+use super::totals::order;
+use crate::filter::Width;
 use crate::times::Time;
 use crate::value::Value;
 
@@ -16,11 +16,7 @@ enum Summary {
     Nothing,
     Overflow,
     Count(i64),
-    Exact(BigDecimal, Width),
-    /// Their number, their sum, and that of their sizes.
-    Floats(f64, f64, f64),
-    /// Their number, their mean, that of their sizes, and the root of their mean squared distance from the first.
-    Spread(f64, f64, f64, f64),
+    Moments(Box<Moments>),
     /// The one that wins, and its time.
     Best(Time, Value),
 }
@@ -52,12 +48,8 @@ impl<'a> Tree<'a> {
             _ if term == Value::Overflow => Summary::Overflow,
             ("count", _) => Summary::Count(1),
             ("min" | "max", Some(_)) => Summary::Best(0, term),
-            ("sum", Some(width @ (Width::Integer | Width::Decimal))) => {
-                Summary::Exact(decimal(&term)?, width)
-            }
-            ("sum" | "avg", _) => double(&term).map(|float| Summary::Floats(1.0, float, float.abs()))?,
-            ("stddev" | "stddev_samp", _) => {
-                double(&term).map(|float| Summary::Spread(1.0, float, float.abs(), 0.0))?
+            ("sum" | "avg" | "stddev" | "stddev_samp", _) => {
+                Summary::Moments(Moments::of(self.function, &term)?.into())
             }
             (other, _) => bail!("there is no function {other:?} of {term:?}"),
         })
@@ -69,16 +61,7 @@ impl<'a> Tree<'a> {
             (one, Nothing) => one,
             (Nothing, other) => other.clone(),
             (Count(a), Count(b)) => Count(a + b),
-            (Exact(a, width), Exact(b, other_width)) => Exact(a + b, width.max(*other_width)),
-            (Floats(n, sum, size), Floats(m, more, other_size)) => {
-                Floats(n + m, sum + more, size + other_size)
-            }
-            (Spread(n, mean, size, root), &Spread(m, other_mean, other_size, other_root)) => {
-                let [a, b] = [n / (n + m), m / (n + m)];
-                let between = (other_mean / 2.0 - mean / 2.0) * (a * b).sqrt() * 2.0;
-                let root = (root * a.sqrt()).hypot(other_root * b.sqrt()).hypot(between);
-                Spread(n + m, mean * a + other_mean * b, size * a + other_size * b, root)
-            }
+            (Moments(one), Moments(other)) => Moments(one.plus(other).into()),
             (Best(time, value), Best(other_time, other_value)) => {
                 let overflows = |value: &Value| *value == Value::Overflow;
                 let by_value =
@@ -103,18 +86,10 @@ impl<'a> Tree<'a> {
         }
         Ok(match all {
             Summary::Nothing if self.function == "count" => (Value::Int(0), 0.0),
-            Summary::Nothing | Summary::Spread(..=1.0, ..) => (Value::Null, 0.0),
+            Summary::Nothing => (Value::Null, 0.0),
             Summary::Overflow => (Value::Overflow, 0.0),
             Summary::Count(count) => (Value::Int(count), 0.0),
-            Summary::Exact(sum, width) => (exact_total(&sum, width)?, 0.0),
-            Summary::Floats(count, sum, size) => {
-                let divisor = if self.function == "avg" { count } else { 1.0 };
-                (Value::Float(sum / divisor), SUM_ERROR * size / divisor)
-            }
-            Summary::Spread(_, mean, ..) if !mean.is_finite() => (Value::Float(f64::NAN), 0.0),
-            Summary::Spread(count, _, size, root) => {
-                deviation_within(root * (count / (count - 1.0)).sqrt(), size)
-            }
+            Summary::Moments(moments) => moments.finish(self.function)?,
             Summary::Best(_, value) => (value, 0.0),
         })
     }

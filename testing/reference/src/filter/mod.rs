@@ -22,7 +22,7 @@ use crate::graph::{Graph, Vertex};
 use crate::property::Property;
 use crate::value::Value;
 
-/// Columns by their names, `alias.column`, with a value for every vertex.
+/// Columns by their names, `alias.column`, with a value for every vertex. One more may follow, to give a column its type.
 #[derive(Default)]
 pub struct Used(pub(crate) BTreeMap<String, Vec<Value>>);
 
@@ -162,6 +162,27 @@ impl<'g> Expression<'g> {
             | Self::Not(_)
             | Self::All(_)
             | Self::Any(_) => Some(Width::Integer),
+        }
+    }
+
+    /// It as the argument of a sum, which is a decimal if it adds integers that their files declare as decimals.
+    pub fn summed(self) -> Self {
+        match self.width() == Some(Width::Integer) && self.has_whole_decimals() {
+            true => Self::Coalesce(vec![self], Some(Width::Decimal)),
+            false => self,
+        }
+    }
+
+    fn has_whole_decimals(&self) -> bool {
+        match self {
+            Self::Property(property) => property.is_whole_decimal,
+            Self::Other(inner) | Self::OfRow(inner) | Self::Abs(inner) => inner.has_whole_decimals(),
+            Self::Arithmetic(first, rest) => {
+                first.has_whole_decimals() || rest.iter().any(|(_, it)| it.has_whole_decimals())
+            }
+            Self::Extreme(parts, _) | Self::Coalesce(parts, _) => parts.iter().any(Self::has_whole_decimals),
+            Self::Case(branches) => branches.iter().any(|[_, value]| value.has_whole_decimals()),
+            _ => false,
         }
     }
 

@@ -92,6 +92,9 @@ impl<'g> Parser<'g> {
             return Ok(negate_if(negated, Expression::Is(Box::new(left), value)));
         }
         let negated = self.eat("not");
+        if negated && self.eat("null") {
+            return Ok(negate_if(true, Expression::Is(Box::new(left), Value::Null)));
+        }
         if self.eat("in") {
             self.expect("(")?;
             let mut items = vec![self.sum()?];
@@ -115,7 +118,7 @@ impl<'g> Parser<'g> {
             let both = vec![compare(Ordering::is_ge, low), compare(Ordering::is_le, high)];
             return Ok(negate_if(negated, Expression::All(both)));
         }
-        ensure!(!negated, "expected IN or BETWEEN after NOT");
+        ensure!(!negated, "expected IN, BETWEEN or NULL after NOT");
         Ok(left)
     }
 

@@ -64,6 +64,7 @@ impl Outline {
             };
             let argument = match parenthesised(&mut unread)? {
                 [star] if function == "count" && is(star, "*") => parse(&tokens::split("1")?)?,
+                argument if function == "sum" => parse(argument)?.summed(),
                 argument => parse(argument)?,
             };
             let mut filter = None;

@@ -3,3 +3,4 @@
 mod conditions;
 mod known_answers;
 mod lifted;
+mod totals;

@@ -1,0 +1,141 @@
+//! Which numbers in text are exact decimals, and how many places those have.
+//!
+//! Money, rates and scores have few places. A number with more was computed and printed as a float, unless no float prints so.
+
+use phantom_format::columns::Kind;
+use phantom_format::columns::decimal::{self, FLOAT_DIGITS, USUAL_DIGITS};
+
+use super::value::{LAST_DIGITS, loss, parse};
+
+/// The most places that an amount has, unless it is too long for a float.
+pub const MOST_PLACES: usize = 9;
+/// The most digits that it has before its point.
+const MOST_WHOLE_DIGITS: usize = 20;
+/// A column that has only been sampled gets at least so many places, for the values that were not seen.
+const SPARE_PLACES: usize = 6;
+/// No decimal has an exponent that is further from 0.
+const LARGEST_EXPONENT: usize = 2 * USUAL_DIGITS;
+
+/// What the sampled numbers of a column show of that.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Amounts {
+    /// The most digits before a point, and after one.
+    whole_digits: usize,
+    places: usize,
+    /// Whether one is infinite, or far beyond any decimal.
+    has_vast: bool,
+    /// Whether a float would round one.
+    needs_digits: bool,
+    /// Whether one [is long](decimal::is_long).
+    pub has_long: bool,
+    /// Whether some rows of the column were not sampled.
+    pub is_partial: bool,
+}
+
+impl Amounts {
+    /// Adds a number, in any form that a float's parser takes.
+    pub fn add(&mut self, text: &[u8]) {
+        if is_nan(text) {
+            return;
+        }
+        let Some(([whole_digits, places], plain)) = measure(text) else {
+            self.has_vast = true;
+            return;
+        };
+        // `12.50` has the places of its neighbours, though it needs only one.
+        let written = short_size(text).map_or(0, |[_, written]| written.min(MOST_PLACES));
+        self.whole_digits = self.whole_digits.max(whole_digits);
+        self.places = self.places.max(places).max(written);
+        if plain.is_some_and(|plain| decimal::is_long(&plain)) {
+            self.has_long = true;
+            self.needs_digits = self.needs_digits || loss(text, Kind::Float) == Some(LAST_DIGITS);
+        }
+    }
+
+    pub fn merge(&mut self, other: &Self) {
+        self.whole_digits = self.whole_digits.max(other.whole_digits);
+        self.places = self.places.max(other.places);
+        self.has_vast |= other.has_vast;
+        self.needs_digits |= other.needs_digits;
+        self.has_long |= other.has_long;
+        self.is_partial |= other.is_partial;
+    }
+
+    /// The places of the decimals that they are, unless they are floats. If the user has `chosen` decimals, they only have to fit.
+    pub fn places(&self, is_chosen: bool) -> Option<usize> {
+        let are_usual = self.places <= MOST_PLACES && self.whole_digits <= MOST_WHOLE_DIGITS;
+        let room = USUAL_DIGITS.checked_sub(self.whole_digits).filter(|&room| self.places <= room)?;
+        let spare = if self.is_partial { SPARE_PLACES.min(room) } else { 0 };
+        (!self.has_vast && (are_usual || self.needs_digits || is_chosen)).then_some(self.places.max(spare))
+    }
+}
+
+/// Whether `text` is how NumPy and pandas write a number that is missing.
+#[inline]
+pub fn is_nan(text: &[u8]) -> bool {
+    matches!(text, [nan @ ..] | [b'-' | b'+', nan @ ..] if nan.eq_ignore_ascii_case(b"nan"))
+}
+
+/// The digits before and after the point of a number that has no exponent, and is too short to need its digits kept.
+#[inline]
+fn short_size(text: &[u8]) -> Option<[usize; 2]> {
+    let digits = text.strip_prefix(b"-").unwrap_or(text);
+    let whole = digits.iter().take_while(|byte| byte.is_ascii_digit()).count();
+    let fraction = if whole == digits.len() { &[] } else { digits[whole..].strip_prefix(b".")? };
+    let is_short = whole + fraction.len() < FLOAT_DIGITS && fraction.iter().all(u8::is_ascii_digit);
+    is_short.then_some([whole, fraction.len()])
+}
+
+/// How many digits a number needs before and after its point, and its [plain](decimal::plain) form unless it is short.
+#[inline]
+fn measure(text: &[u8]) -> Option<([usize; 2], Option<String>)> {
+    if let Some([whole, written]) = short_size(text) {
+        let zeros = text.iter().rev().take(written).take_while(|&&byte| byte == b'0').count();
+        return Some(([whole, written - zeros], None));
+    }
+    let plain = without_exponent(str::from_utf8(text).ok()?)?;
+    let [digits, places] = decimal::precision_of(&plain);
+    Some(([digits - places, places], Some(plain)))
+}
+
+/// The [plain](decimal::plain) form of a number that may have an exponent, as Spark gives any amount from 1.0E7 on.
+fn without_exponent(text: &str) -> Option<String> {
+    let Some((mantissa, exponent)) = text.split_once(['e', 'E']) else { return decimal::plain(text) };
+    let exponent = exponent.parse::<isize>().ok().filter(|it| it.unsigned_abs() <= LARGEST_EXPONENT)?;
+    let unsigned = mantissa.trim_start_matches(['-', '+']);
+    let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
+    let zeros = "0".repeat(exponent.unsigned_abs());
+    let digits = [&zeros, whole, fraction, &zeros].concat();
+    let (whole, fraction) =
+        digits.split_at_checked((zeros.len() + whole.len()).checked_add_signed(exponent)?)?;
+    decimal::plain(&format!("{}{whole}.{fraction}", &mantissa[..mantissa.len() - unsigned.len()]))
+}
+
+/// What the column of a decimal's [digits](decimal) holds for `text`. If the decimal, which is called `name`, has so many `places`,
+/// it fails for a number that does not fit. Whatever is no number is left to the decimal's own column.
+#[inline]
+pub fn digits(text: &[u8], name: &str, places: Option<u8>) -> Result<Option<String>, String> {
+    let measured = measure(text);
+    let fits = |places: usize| {
+        measured
+            .as_ref()
+            .is_some_and(|&([whole, needed], _)| needed <= places && whole + places <= USUAL_DIGITS)
+    };
+    match places.filter(|&places| !fits(places.into())) {
+        Some(places)
+            if matches!(parse(text, Kind::Float), Some(phantom_format::columns::Value::Float(_))) =>
+        {
+            let wider =
+                measured.map(|(size, _)| size).filter(|[whole, needed]| whole + needed <= USUAL_DIGITS);
+            let wider = wider.map(|[_, needed]| {
+                format!("--type '{name}=decimal({USUAL_DIGITS},{needed})' to keep it exact, or ")
+            });
+            Err(format!(
+                "is {:?}, which a decimal of {USUAL_DIGITS} digits and {places} places cannot hold; pass {}--type {name}=float",
+                super::cell::excerpt(text),
+                wider.unwrap_or_default()
+            ))
+        }
+        _ => Ok(measured.and_then(|(_, plain)| decimal::digits(&plain?))),
+    }
+}
