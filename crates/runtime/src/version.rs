@@ -12,11 +12,11 @@ pub const SHARD: Format = Format { name: "shard", oldest: 1, current: 3 };
 /// One job's output for one shard. Clients read it too.
 pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 5 };
 /// The catalogue in any store or backup: its head, its log, and the coordinator's records in that log.
-pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 14 };
+pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 15 };
 /// The `cluster.json` in the folder of a local cluster.
 pub const LOCAL_CLUSTER: Format = Format { name: "local cluster", oldest: 1, current: 3 };
 /// Everything that nodes and coordinators send each other. Both ends must have the same version.
-pub const WIRE: u8 = 19;
+pub const WIRE: u8 = 20;
 
 /// The versions of one stored format that this build can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
