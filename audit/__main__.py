@@ -13,7 +13,7 @@ from .client import Client
 from .copies import CopyFinder
 from .nemesis import Nemesis
 from .record import Record
-from .testbed import age, network
+from .testbed import age, warden
 from .testbed.cluster import Cluster, Settings
 from .testbed.on_ray import RayCluster
 from .workload import MORE_HABITS, Workload
@@ -25,7 +25,7 @@ def run(arguments) -> bool:
         sys.exit(f"{others[0]} is no fault of --testbed {arguments.testbed}; see audit/README.md")
     if not arguments.racks and any(kind.scope is faults.Scope.RACK for kind in arguments.kinds):
         sys.exit("the faults of racks need --racks, such as --racks 0,1,2,0,1")
-    network.isolate()
+    warden.isolate()
     record = begin(arguments)
     _, most_descriptors = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_descriptors, most_descriptors))  # For the stranger.

@@ -79,10 +79,11 @@ class Nemesis:
         # One fault of a machine must not stop the work, and neither must any number of attacks.
         only_attacks = all(kind.scope is Scope.NO_MACHINE for kind in kinds)
         outlast = only_attacks or len(kinds) == 1 and not kinds[0].has(Trait.MAY_STALL)
-        if random.random() < 0.4 or outlast or kinds[0].has(Trait.NEEDS_WHOLE_CLUSTER | Trait.LINGERS):
+        is_whole = random.random() < 0.4 or outlast or kinds[0].has(Trait.NEEDS_WHOLE_CLUSTER | Trait.LINGERS)
+        if is_whole:
             self.await_repair()
         time.sleep(random.uniform(0.5, 2.5))
-        with ExitStack() as stack:
+        with ExitStack() as first, ExitStack() as later:
             for position, kind in enumerate(kinds):
                 leader = self._leader()
                 at_leader = random.random() < 0.35
@@ -94,6 +95,7 @@ class Nemesis:
                     continue
                 self.record.await_next(random.choice(["acknowledged", "loading", "watch"]), seconds=1.5)
                 time.sleep(random.choice([0, 0.03, 0.1]))
+                stack = later if position else first
                 stack.enter_context(self._strike(kind, machines.pop(0), machines[-1], leader))
                 if position == 0 and kind.has(Trait.LINGERS):
                     self._linger(kind)
@@ -102,6 +104,11 @@ class Nemesis:
                 )
             if outlast:
                 self._outlast(kinds)
+                self._outlast_users(kinds)
+            elif is_whole and not kinds[0].has(Trait.MAY_STALL):
+                # With the others mended, it is the only fault of a cluster that was whole.
+                later.close()
+                self._outlast_users(kinds[:1])
         return len(kinds)
 
     def _deal(self, size: int) -> list[Fault]:
@@ -123,6 +130,12 @@ class Nemesis:
         start = time.time()
         self.workload.submit(batch, download=True)
         self.record.write("outlasted", start=start, key=batch.key, kinds=[kind.name for kind in kinds])
+
+    def _outlast_users(self, kinds: list[Fault]):
+        """Leaves it until the users' jobs have ended too. Mending it sooner would free any that are stuck."""
+        start = time.time()
+        jobs = self.workload.await_open_jobs()
+        self.record.write("users outlasted", start=start, jobs=jobs, kinds=[kind.name for kind in kinds])
 
     def _linger(self, kind: Fault):
         """A snapshot is loaded, and jobs on it and on an older one are downloaded."""

@@ -26,6 +26,8 @@ from .watchers import Watchers
 
 MIRRORING = ["partial", "partial", "none", "full", "full-records"]
 BATCHES_KEPT = 12
+ENDLESS = 10**9
+"""A job of so many iterations is meant to run until it is cancelled."""
 MORE_HABITS = ["groups", "chains", "exports", "sums", "companions", "early", "components", "investigations"]
 GROUPS = [None, None, 1, 2, 3, 5, 100]
 
@@ -52,6 +54,7 @@ class Workload:
         self._numbers = itertools.count()
         self._stopping = threading.Event()
         self._stopped = threading.Event()
+        self._finite: set[str] = set()
         self._kept: list[deque[Batch]] = []
         self._nights = itertools.cycle(reversed(datasets[:3]))
         self._investigations = itertools.cycle(BATCHES)
@@ -122,6 +125,7 @@ class Workload:
             }
         file = self.record.folder / "batches" / f"{key}.jsonl"
         file.write_text("".join(json.dumps(job) + "\n" for job in jobs))
+        self._finite.update(job["name"] for job in jobs if job.get("iterations", 0) < ENDLESS)
         self.record.write("batch", key=key, graph=graph, jobs=jobs)
         return Batch(key, graph, file, jobs, list(flags))
 
@@ -138,6 +142,27 @@ class Workload:
         listing = self.client.insist("GET", f"/v1/batches/{batch.id}")
         self.copies.name_outputs(listing.json()["jobs"] if listing.accepted else [])
         return self.client.run("rm", "--batch", batch.id, key=batch.key, **about)
+
+    def await_open_jobs(self) -> int:
+        """Returns once all jobs have ended that are open now and not endless, and says how many those are."""
+
+        def open_jobs() -> set[str]:
+            jobs = self.client.insist("GET", "/v1/jobs").json()
+            return {job["name"] for job in jobs if not job["ended_at"] and job["name"] in self._finite}
+
+        def have_ended() -> bool:
+            if left:
+                time.sleep(0.5)
+                left.intersection_update(open_jobs())
+            return not left
+
+        left = open_jobs()
+        count = len(left)
+        try:
+            until("the users' jobs", have_ended)
+        except Stuck:
+            raise Stuck(f"{len(left)} of the users' jobs, such as {sorted(left)[:10]}") from None
+        return count
 
     def await_newer_checkpoints(self, batch: Batch) -> list[dict]:
         first = self.look(batch)
@@ -328,7 +353,7 @@ class Workload:
         if not inputs or inputs[0]["state"] != "done":
             return used
         rank = {"algorithm": "pagerank", "damping": 0.99}
-        endless = rank | {"iterations": 10**9}
+        endless = rank | {"iterations": ENDLESS}
         jobs = [
             rank | {"iterations": random.randint(2, 20)},
             rank | {"iterations": random.randint(100, 300)},

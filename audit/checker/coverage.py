@@ -35,6 +35,9 @@ def coverage(history: History) -> dict:
         "seconds that the slowest of those jobs took": [
             [round(job["end"] - job["start"], 1), *job["kinds"]] for job in slowest[:3]
         ],
+        "users' jobs that a fault was left for, and their seconds": [
+            [wait["jobs"], round(wait["end"] - wait["start"], 1)] for wait in history.all("users outlasted")
+        ],
         "nodes drained": sum(call["exit"] == 0 for call in history.all("drain")),
         "passes of each night": passes,
         "groups of each night": [

@@ -8,6 +8,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 from .network import shell
+from .warden import note_freezable
 
 SIZE = "2g"
 EXT4_IOC_SHUTDOWN = 0x8004587D
@@ -99,6 +100,7 @@ class BlockDisk(MemoryDisk):
 
     @contextmanager
     def frozen(self):
+        note_freezable(self.path)
         shell(f"fsfreeze --freeze '{self.path}'")
         try:
             yield

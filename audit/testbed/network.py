@@ -8,17 +8,24 @@ from contextlib import contextmanager
 
 CLIENTS = "10.9.0.254"
 STRANGER = "10.9.0.253"
-_INSIDE = "PHANTOM_AUDIT_ISOLATED"
+INSIDE = "PHANTOM_AUDIT_ISOLATED"
 _tables = itertools.count()
+
+
+def unshare() -> list[str]:
+    """The prefix of a command that has a network and mounts of its own, and whose children see no others."""
+    return ["unshare", *(["--map-root-user"] if os.geteuid() else []), "--net", "--mount", "--pid"]
+
+
+def environment() -> dict[str, str]:
+    return os.environ | {INSIDE: "1", "PATH": os.environ["PATH"] + ":/usr/sbin"}
 
 
 def isolate():
     """Starts this program again in namespaces of its own. No process, mount or rule can outlive it."""
-    if _INSIDE not in os.environ:
-        user = ["--map-root-user"] if os.geteuid() else []
-        spaces = ["--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
-        environment = os.environ | {_INSIDE: "1", "PATH": os.environ["PATH"] + ":/usr/sbin"}
-        os.execvpe("unshare", ["unshare", *user, *spaces, *sys.orig_argv], environment)
+    if INSIDE not in os.environ:
+        argv = [*unshare(), "--fork", "--kill-child", "--mount-proc", *sys.orig_argv]
+        os.execvpe("unshare", argv, environment())
     shell(f"""
         mount -t tmpfs run /run
         ip link set lo up
