@@ -16,8 +16,9 @@ No limit, draw or order has changed. A warden outside the audit's process namesp
 | Wait before the later faults strike | They would no longer meet a recovery under way |
 | Wait also where the cluster was not whole | A shard's only copy may be on the struck machine, and waiting is then right |
 
-**Test.** `audit/test_warden.py`, and the stage `audit sick-disks`.
+**Test.** `audit/test_warden.py`, and the stage `audit sick-disks`. On the build with the bug, of four runs with its seed, one failed in the new wait with 101 jobs open, after the audit's own had ended.
+In two the audit's own job was held up, as in CI, and one passed. `SIGTERM` ended one of those in 2 s, with its disk frozen.
 
-**Cost.** Each fault lasts longer, by what its jobs take.
+**Cost.** Each fault lasts longer, by what its jobs take. In one run each of `sick-disks`, `pieces`, `machines` and `attacks`, on a busy host, that was 1 to 39 s a stage, and at most 20 s a fault.
 
 **Still so.** A disk stays frozen if the warden itself gets `SIGKILL`, as when a whole control group is killed.

@@ -35,6 +35,8 @@ And loads and jobs of `rows` spill on their drivers' own threads, which nothing 
 **Test.** `filtered_jobs_in_groups_end_while_a_disk_hangs` in the simulation, `nobody_waits_for_a_shelf_on_a_disk_that_has_been_given_up`, those in `crates/node/src/routes.rs`, and
 `a_node_still_computes_answers_while_its_drivers_are_stuck_on_a_disk_that_has_been_given_up`. [The audit](audit-thaws-too-soon.md) now sees it too. The early report of the cores and the closing of files have no test of their own.
 
+On real processes the filtered jobs now end after 33 s, in both faults, and the plain job after 2 s.
+
 **Cost.** A lookup that takes over 32 s is put to both holders. A read that is under way when a holder fails may be repeated.
 
 **Still so.** Jobs that need the frozen node's rows wait until it has failed, about 33 s. Six such passes fill a group for that time.
