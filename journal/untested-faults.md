@@ -15,22 +15,15 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Access and quotas
 
-- `rerun` exits with 0 when a closed column fails the job at once.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
 - Scratch files of reshaped columns count in no quota, and may take half of a disk's free room.
 
 ## Input
 
-- Text such as `31-08-22` is ordered by its letters, since it may be a sort code.
 - Nested columns, and a column `id` that is not the id, are left out with only a warning.
-- A decimal of over 15 digits that lies almost halfway between two 32-bit floats [may be rounded to the other one](bugs/between-has-two-types.md) than in DuckDB.
-- A Delta vertex table whose id is its partition column is refused as damaged.
-- A pandas `Categorical` of UUIDs raises a bare `OSError`.
-- `degree` refuses an `edge_where` that compares an end's text with an edge column, as an aggregate does.
 
 ## Results
 
-- If the user has removed `_SUCCESS`, a repeated export may give its parts new names in S3 or after a rerun.
 - A multipart upload stays open if its process ends first, or if the answer with its id is lost.
 - Where S3 cannot abort an upload, a late write can spoil another table. Where it ignores `If-Match`, a removal that is over 60 s late takes `_SUCCESS`.
 - The bound of `leiden` is likely and not certain.
@@ -55,6 +48,5 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 ## Seen since 32410fc1
 
-- Sums, `min` and `max` of decimals of over 38 digits fail.
 - With a machine of six restarted every 12 s, on a host with several times as much work as cores, a batch of 207 s had not ended after 1,038 s. It saved nothing in its first ten attempts, and then gained ground slowly, to superstep 223 of 400. A quiet host has not been tried since.
 - On that host [a large batch over one link of 4 Mbit/s](bugs/slow-link-never-takes-batch.md) again had not been taken after 170 s.

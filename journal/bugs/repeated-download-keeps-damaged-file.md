@@ -1,6 +1,6 @@
 # A repeated download keeps a file that has been damaged
 
-**State:** mended. **Found by** an independent attempt to break the fixes.
+**State:** mended, but for the files of early builds. **Found by** an independent attempt to break the fixes.
 
 **How it shows.** Something damages a downloaded file, and leaves its footer whole. The same `result --out` then says that it has written the rows, exits with 0, and leaves the file as it is (P44). `--replace` mends it.
 
@@ -12,3 +12,6 @@ Comparing its rows with the draft's would have covered those too. But a job that
 
 **Test.** `a_repeated_download_keeps_no_damaged_file`, and `tests/sandboxed/test_repeated_download_keeps_damaged_file.py`, which was expected to fail.
 `a_repeated_download_changes_no_file_unasked` made "the same table in other bytes" by putting zeros before a file, which is damage. It now writes a sound file of another length.
+
+**Still open.** A damaged download of 32410fc1's is kept, and the command succeeds. The fix to try is to decode a file that has no checksum, or to ask for `--replace`.
+`test_a_damaged_download_without_a_checksum_is_not_kept` in `python/tests/test_known_files.py` is expected to fail.

@@ -18,3 +18,6 @@ in all of them, and fails the export if they differ.
 **Cost.** Such an export reads each shard's ids twice.
 
 **Attempt to break it.** None yet.
+
+**Still open.** If a node is added between the two loads, the join is refused. The fix to try is to join such results by id, as `uses` does.
+`test_results_are_joined_though_the_cluster_grew_between_two_loads` in `python/tests/test_known_jobs.py` is expected to fail.

@@ -1,6 +1,6 @@
 # A versioned bucket keeps each export three times, and `_SUCCESS` is made twice
 
-**State:** the bytes are mended. The marker is mended in versioned buckets, and a limit in others. **Found by** a night on SeaweedFS.
+**State:** the bytes are mended. The marker is mended in versioned buckets, and open in others. **Found by** a night on SeaweedFS.
 
 **How it showed.** The bucket kept 91 MB for 30 MB published. Each replacement created `_SUCCESS` twice, which would fire a trigger before the table is whole.
 
@@ -22,3 +22,6 @@ The copies of a table that is set aside were at first spared, since they are nam
 **Cost.** Two more requests for each hidden file, in versioned buckets only. A bucket that is taken back to an earlier time has its tables without their markers.
 
 **Attempt to break it.** None yet.
+
+**Still open.** In a bucket without versions, an export that replaces a table creates `_SUCCESS` twice, first as a tombstone. None of the options above is safe.
+`test_a_replacement_creates_its_marker_once` in `python/tests/test_known_files.py` is expected to fail.

@@ -1,0 +1,139 @@
+"""Open bugs in the reading of tables: values that are misread, and valid input that is refused."""
+
+import uuid
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+from deltalake import write_deltalake
+from known_issues import column, known_issue, may_be_refused, must_not_fail_with
+
+import phantom
+
+EDGE = {"src": [1], "dst": [2]}
+
+
+def text_file(folder: Path, *lines: str) -> Path:
+    path = folder / "table.csv"
+    path.write_text("".join(f"{line}\n" for line in lines))
+    return path
+
+
+def times_of(graph: phantom.Graph) -> list[datetime]:
+    return list(graph.edges_at([1]).sort_by("dst")["ts"].to_pylist())
+
+
+@known_issue("durations-compare-as-ticks")
+def test_a_duration_is_not_compared_in_its_writers_unit(cluster: phantom.Cluster, name: str) -> None:
+    ages = pa.array([timedelta(days=10), timedelta(days=100)], pa.duration("us"))
+    with may_be_refused("`age`|duration"):
+        graph = cluster.load(name, EDGE, {"id": [1, 2], "age": ages})
+        assert column(graph.cc(where="age < 30 * 86400")) == [1]
+
+
+@known_issue("stale-zone-rules-shift-times")
+def test_a_named_zone_has_its_current_rules(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
+    # Since tzdb 2026b, Vancouver stays seven hours behind UTC in winter.
+    edges = text_file(tmp_path, "src,dst,ts", "1,2,2026-12-15 10:00:00 America/Vancouver")
+    with may_be_refused("Vancouver"):
+        graph = cluster.load(name, edges, edge_columns="ts")
+        assert times_of(graph) == [datetime.fromisoformat("2026-12-15 17:00+00:00")]
+
+
+@known_issue("times-with-and-without-zones-mix")
+def test_times_with_and_without_zones_do_not_mix(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
+    edges = text_file(tmp_path, "src,dst,ts", "1,2,2026-03-01 10:00:00+09:00", "1,3,2026-03-01 10:00:00")
+    with may_be_refused("zone"):
+        assert cluster.load(name, edges, edge_columns="ts").edge_columns["ts"] != "timestamp"
+
+
+@known_issue("twelve-hour-times-are-refused")
+def test_times_on_a_clock_of_twelve_hours_load(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
+    edges = text_file(tmp_path, "src,dst,ts", "1,2,1/31/2026 9:30:00 PM", "1,3,1/31/2026 12:15:00 AM")
+    with must_not_fail_with("9:30:00 PM"):
+        graph = cluster.load(name, edges, edge_columns="ts", date_order="mdy", types={"ts": "timestamp"})
+    assert times_of(graph) == [datetime.fromisoformat(f"2026-01-31 {it}+00:00") for it in ("21:30", "00:15")]
+
+
+@known_issue("hive-calendar-shifts-dates")
+def test_an_old_date_of_hives_is_read_in_its_calendar(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    # The Julian calendar's first day is two days before the Gregorian's.
+    first_day = (date.min - date(1970, 1, 1)).days - 2
+    accounts = pa.table({"id": [1, 2], "closed": pa.array([first_day, 20_500], pa.date32())})
+    footer = {"writer.date.proleptic": "false", "writer.model.name": "3.1.3"}
+    pq.write_table(accounts.replace_schema_metadata(footer), tmp_path / "000000_0")
+    with may_be_refused("`closed`"):
+        graph = cluster.load(name, EDGE, tmp_path / "000000_0")
+        assert column(graph.cc(where="closed = '0001-01-01'")) == [1]
+
+
+@known_issue("short-dates-ordered-by-letters")
+def test_dates_with_short_years_are_not_ordered_by_letters(cluster: phantom.Cluster, name: str) -> None:
+    graph = cluster.load(name, EDGE, {"id": [1, 2], "opened": ["31-08-22", "02-09-22"]})
+    with may_be_refused("-0[89]-22"):
+        assert column(graph.cc(where="opened < '01-09-22'")) == [1]
+
+
+@known_issue("self-payments-are-dropped")
+def test_a_payment_to_oneself_counts_in_sums_and_rows(cluster: phantom.Cluster, name: str) -> None:
+    graph = cluster.load(name, {"src": [1, 1], "dst": [1, 2], "amount": [5, 7]}, edge_columns="amount")
+    assert column(graph.aggregate({"paid": "sum(amount)"}, sources=[1]), "paid") == [12]
+    assert sorted(graph.edges_at([1])["amount"].to_pylist()) == [5, 7]
+
+
+@known_issue("categorical-uuids-load-as-no-rows")
+def test_a_frame_of_categorical_uuids_keeps_its_rows(cluster: phantom.Cluster, name: str) -> None:
+    accounts = [uuid.UUID(int=number) for number in range(4)]
+    payments = pd.DataFrame({"src": accounts[:2], "dst": accounts[2:]}, dtype="category")
+    assert column(cluster.load(name, payments).cc()) == [str(it) for it in accounts]
+
+
+@known_issue("series-matched-by-position")
+def test_series_with_other_labels_are_not_matched_by_position(cluster: phantom.Cluster, name: str) -> None:
+    accounts = {"id": pd.Series({"ann": 1, "bob": 2}), "risk": pd.Series({"bob": 9, "cy": 0})}
+    with may_be_refused("labels|`id`"):
+        assert column(cluster.load(name, EDGE, accounts).cc(where="risk = 9")) == [2]
+
+
+@known_issue("comma-in-id-column-means-two")
+def test_an_id_column_that_could_be_one_or_two_is_not_guessed(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges = text_file(tmp_path, 'a,b,"a,b",dst', "1,2,x,y")
+    with may_be_refused("a,b"):
+        assert column(cluster.load(name, edges, src="a,b").cc()) == ["x", "y"]
+
+
+@known_issue("sample-within-one-field")
+def test_lines_inside_a_long_field_do_not_decide_a_type(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    # The file is large enough to be sampled, and each note is longer than a sample.
+    note = f"020,7946,{'London' * 100}\n" * 9_000
+    edges = text_file(tmp_path, "src,dst,note", *["9,10,none"] * 1_000, *[f'9,10,"{note}"'] * 7)
+    assert column(cluster.load(name, edges).cc()) == [9, 10]
+
+
+@known_issue("valid-delta-tables-are-refused")
+def test_a_delta_table_may_be_partitioned_by_its_id(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    write_deltalake(tmp_path, pa.table({"id": [1, 2], "risk": [0, 9]}), partition_by=["id"])
+    with must_not_fail_with("its ids are missing"):
+        assert column(cluster.load(name, EDGE, tmp_path).cc(where="risk = 9")) == [2]
+
+
+@known_issue("valid-delta-tables-are-refused")
+def test_a_delta_table_may_have_whole_amounts_beyond_an_int64(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    amount = Decimal(10**20 + 1)
+    write_deltalake(tmp_path, pa.table({**EDGE, "amount": pa.array([amount], pa.decimal128(38, 0))}))
+    with must_not_fail_with("not an int64"):
+        graph = cluster.load(name, tmp_path, edge_columns="amount")
+    assert graph.edges_at([1])["amount"].to_pylist() == [amount]
