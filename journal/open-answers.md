@@ -27,7 +27,7 @@ A link leads to the bug's file. Those that say *test* have an expected failure i
 | A dict of Series with different labels is matched by position | [Still shows](bugs/series-matched-by-position.md); test |
 | A sample inside one quoted field decides a type | [Still shows](bugs/sample-within-one-field.md), with fields of 5 MB; test |
 | A Delta table is refused if its id is a partition, or a whole amount is beyond an int64 | [Both still show](bugs/valid-delta-tables-are-refused.md); tests |
-| A `Categorical` of UUIDs raises an `OSError` | Still shows, and is worse than recorded: [a frame of only such columns loads as an empty graph](bugs/categorical-uuids-load-as-no-rows.md); test |
+| A `Categorical` of UUIDs raises an `OSError` | Showed, and was worse than recorded: [a frame of only such columns loaded as an empty graph](bugs/categorical-uuids-load-as-no-rows.md). Mended since |
 | **Jobs** | |
 | On an old snapshot with `--id acct`, [`id` means `acct`](bugs/warehouse-exports-load-as-another-graph.md) though the table had an `id` | Still shows on a snapshot of 32410fc1's. No test could pass: it does not record the column that it left out. On one of d6836233's the job is refused |
 | A `Graph` acts on a snapshot that was reloaded behind its check | [Still shows](bugs/graph-reloaded-behind-its-check.md); test |

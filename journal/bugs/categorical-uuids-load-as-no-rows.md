@@ -1,11 +1,13 @@
-# A frame of categorical UUIDs loads as an empty graph
+# A frame of categorical UUIDs loaded as an empty graph
 
-**State:** open. **Found by** a check of the faults that had no test.
+**State:** mended. **Found by** a check of the faults that had no test.
 
-**How it shows.** A pandas frame whose `src` and `dst` are both a `Categorical` of `uuid.UUID` loads with no error, as a snapshot with no vertices and no edges. Beside an ordinary column, such a one raises a bare `OSError`.
+**How it showed.** A pandas frame whose `src` and `dst` were both a `Categorical` of `uuid.UUID` loaded with no error, as a snapshot with no vertices and no edges. Beside an ordinary column, such a one raised a bare `OSError`.
 
-**Cause.** Arrow makes it a dictionary of its extension type `uuid`, and pyarrow 27 writes no values of such a column to Parquet. `write_parquet` in `python/phantom/_tables.py` trusts the file.
+**Cause.** Arrow makes it a dictionary of its extension type `uuid`, and pyarrow 27 writes no values of such a column to Parquet. Dictionaries of its JSON type and of pandas' periods and intervals raise an error instead.
 
-**The fix to try.** Decode such a dictionary first, and compare the file's rows with the table's. Until then, use `astype(str)`.
+**Fix.** `write_parquet` in `python/phantom/_tables.py` first turns such a dictionary's UUIDs into text, as a load would. Decoding the dictionary was not chosen, since that would forget that its categories are ordered.
 
-**Test.** `test_a_frame_of_categorical_uuids_keeps_its_rows` in `python/tests/test_known_input.py` is expected to fail.
+**Test.** `test_categorical_uuids_keep_their_rows` in `python/tests/test_extremes.py`, which failed before.
+
+**Cost.** One Python string for each category.

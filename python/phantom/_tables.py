@@ -66,9 +66,25 @@ def to_arrow(data: Any) -> pa.Table:
 
 def write_parquet(data: Any, path: Path) -> None:
     try:
-        pq.write_table(to_arrow(data), path)
+        pq.write_table(_with_uuid_categories_as_text(to_arrow(data)), path)
     except pa.ArrowException as error:
         raise InvalidInput(f"a column cannot be sent to the cluster; convert or drop it: {error}") from error
+
+
+def _with_uuid_categories_as_text(table: pa.Table) -> pa.Table:
+    """Arrow writes no rows of a dictionary of UUIDs to Parquet. A load makes text of UUIDs anyway."""
+
+    def as_text(chunk: pa.DictionaryArray) -> pa.DictionaryArray:
+        texts = pa.array([it and str(it) for it in chunk.dictionary.to_pylist()], pa.string())
+        return pa.DictionaryArray.from_arrays(chunk.indices, texts, ordered=chunk.type.ordered)
+
+    for position, field in enumerate(table.schema):
+        held = field.type
+        if pa.types.is_dictionary(held) and getattr(held.value_type, "extension_name", None) == "arrow.uuid":
+            texts = pa.dictionary(held.index_type, pa.string(), held.ordered)
+            column = pa.chunked_array(map(as_text, table.column(position).chunks), texts)
+            table = table.set_column(position, field.name, column)
+    return table
 
 
 def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:

@@ -372,3 +372,16 @@ def test_arguments_may_be_longer_than_a_command_line(cluster: phantom.Cluster, n
 def test_a_column_that_parquet_cannot_hold_is_invalid_input(cluster: phantom.Cluster, name: str) -> None:
     with pytest.raises(phantom.InvalidInput, match="interval"):
         cluster.load(name, {"src": [1], "dst": [2], "x": pa.array([(1, 2, 3)], pa.month_day_nano_interval())})
+
+
+@pytest.mark.parametrize("ordered", [False, True])
+def test_categorical_uuids_keep_their_rows(cluster: phantom.Cluster, name: str, ordered: bool) -> None:
+    a, b, c = (UUID(int=number) for number in (10, 11, 12))
+    uuids = pd.CategoricalDtype([c, a, b], ordered=ordered)
+    payments = pd.DataFrame({"src": [a, b], "dst": [b, c]}, dtype=uuids)
+    devices = pd.Series([c, None, a], dtype=uuids)
+    graph = cluster.load(f"{name}-edges", payments)
+    assert graph.edges_at([str(b)]).sort_by("src").to_pylist() == payments.map(str).to_dict("records")
+
+    graph = cluster.load(name, {"src": [1], "dst": [2]}, {"id": [1, 2, 3], "device": devices})
+    assert [graph.vertex(id)["properties"]["device"] for id in (1, 2, 3)] == [str(c), None, str(a)]

@@ -1,6 +1,5 @@
 """Open bugs in the reading of tables: values that are misread, and valid input that is refused."""
 
-import uuid
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
@@ -84,13 +83,6 @@ def test_a_payment_to_oneself_counts_in_sums_and_rows(cluster: phantom.Cluster, 
     graph = cluster.load(name, {"src": [1, 1], "dst": [1, 2], "amount": [5, 7]}, edge_columns="amount")
     assert column(graph.aggregate({"paid": "sum(amount)"}, sources=[1]), "paid") == [12]
     assert sorted(graph.edges_at([1])["amount"].to_pylist()) == [5, 7]
-
-
-@known_issue("categorical-uuids-load-as-no-rows")
-def test_a_frame_of_categorical_uuids_keeps_its_rows(cluster: phantom.Cluster, name: str) -> None:
-    accounts = [uuid.UUID(int=number) for number in range(4)]
-    payments = pd.DataFrame({"src": accounts[:2], "dst": accounts[2:]}, dtype="category")
-    assert column(cluster.load(name, payments).cc()) == [str(it) for it in accounts]
 
 
 @known_issue("series-matched-by-position")
