@@ -157,7 +157,7 @@ impl FloatSum {
             return f64::NAN;
         }
         let exponent = squares.exponent().min(2 * self.exponent());
-        let spread = (squares.units() * count << (squares.exponent() - exponent))
+        let spread = ((squares.units() * count) << (squares.exponent() - exponent))
             - (self.units().pow(2) << (2 * self.exponent() - exponent));
         if spread.sign() != Sign::Plus {
             return 0.0;
