@@ -12,4 +12,7 @@
 
 **Test.** `test_an_undirected_graph_is_doubled_once`.
 
-**Cost.** None.
+**Attempt to break it.** With `edge_where="src < dst"` the filter now ran after the doubling, and left a directed graph. Writing each edge once would make the answer depend on which end NetworkX lists first,
+so a filter that names `src` or `dst` is refused beside `undirected=True`.
+
+**Cost.** That refusal.

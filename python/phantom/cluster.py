@@ -59,9 +59,13 @@ class Cluster:
         if spec is None and (edges is None or (isinstance(edges, list | tuple) and not edges)):
             raise InvalidInput("give `edges`, a table of them, or `spec`, a TOML file that lists tables")
         if _tables.is_networkx(edges):
-            if _tables.is_undirected(edges):
-                # Its table has each edge both ways already.
-                flags.pop("undirected", None)
+            # The table of an undirected graph has each edge both ways already.
+            was_to_be_doubled = _tables.is_undirected(edges) and flags.pop("undirected", None)
+            if was_to_be_doubled and re.search(r"(?i)\b(src|dst)\b", flags.get("edge_where") or ""):
+                raise InvalidInput(
+                    "`edge_where` names `src` or `dst`, but an undirected graph's edges have no first end; "
+                    "leave out `undirected` to filter each direction by itself, or filter the graph first"
+                )
             edges, nodes, renamed = _tables.from_networkx(edges)
             if vertices is not None:
                 renamed.pop("id", None)

@@ -140,3 +140,8 @@ def test_an_undirected_graph_is_doubled_once(cluster: phantom.Cluster, kind: typ
     given = kind([(1, 2, {"weight": 3}), (2, 3, {"weight": 4})])
     graph = load(cluster, given, edge_columns="weight", undirected=True)
     assert graph.degree(weight="weight").to_arrow().sort_by("id")["out_sum"].to_pylist() == [3, 7, 4]
+
+
+def test_a_filter_on_the_ends_never_leaves_an_undirected_graph_directed(cluster: phantom.Cluster) -> None:
+    with pytest.raises(phantom.InvalidInput, match="no first end"):
+        load(cluster, nx.path_graph([1, 2, 3]), undirected=True, edge_where="src < dst")

@@ -28,6 +28,7 @@ use crate::values::write_values;
 const PROGRESS: Range<f64> = 0.6..0.7;
 
 /// What has reached this node's shards.
+#[expect(clippy::large_enum_variant, reason = "a load has one on each node")]
 pub enum Held<'a> {
     Edges(BlockEdges<'a>),
     /// Edges with their columns.

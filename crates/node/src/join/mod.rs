@@ -210,7 +210,7 @@ impl Join<'_> {
             drop(shards);
 
             let pass_on = |(shard, rows, respelled): &(u32, Rows<u32>, Vec<u32>), outbox: &Outbox| {
-                outbox.send(peers.ranks[*shard as usize] as usize, &rows.put(Frame::new(&(shard, respelled))))
+                outbox.send(peers.ranks[*shard as usize] as usize, &rows.put(Frame::new((shard, respelled))))
             };
             let keep = |message: &mut FrameReader| {
                 let (shard, respelled): (u32, Vec<u32>) = message.value()?;

@@ -73,7 +73,7 @@ impl Amounts {
 /// Whether `text` is how NumPy and pandas write a number that is missing.
 #[inline]
 pub fn is_nan(text: &[u8]) -> bool {
-    matches!(text, [nan @ ..] | [b'-' | b'+', nan @ ..] if nan.eq_ignore_ascii_case(b"nan"))
+    matches!(text, nan | [b'-' | b'+', nan @ ..] if nan.eq_ignore_ascii_case(b"nan"))
 }
 
 /// The digits before and after the point of a number that has no exponent, and is too short to need its digits kept.
