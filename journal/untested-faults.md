@@ -17,7 +17,6 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 
 - `rerun` exits with 0 when a closed column fails the job at once.
 - A flood of connections, or a filter that is just within its bound, can slow other users.
-- Scratch files of reshaped columns count in no quota, and may take half of a disk's free room.
 
 ## Input
 

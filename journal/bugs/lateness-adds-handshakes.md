@@ -1,6 +1,6 @@
 # A node that was behind was dialled the more, the later it was
 
-**State:** mended in its first steps, which only move the limit. [One connection to a peer](../one-connection.md) is meant to end the kind. **Found by** an independent test of overload (B9, P29, P56).
+**State:** mended in its first steps, which only move the limit. [One connection to a peer](every-node-dials-every-other.md) would end the kind. **Found by** an independent test of overload (B9, P29, P56).
 
 **How it showed.** On 300 nodes the first filtered batch restarted its passes with no fault, and a node with a third of a core stayed out after its cut had healed.
 

@@ -171,3 +171,49 @@ async fn discard_input(socket: &mut TcpStream) -> std::io::Result<u64> {
     socket.shutdown().await?;
     tokio::io::copy(socket, &mut tokio::io::sink()).await
 }
+
+#[cfg(test)]
+mod tests {
+    use axum::Extension;
+    use axum::routing::get;
+    use tokio::io::AsyncReadExt;
+    use tokio::sync::{Semaphore, mpsc};
+
+    use super::*;
+
+    /// An open bug: see `journal/bugs/downloads-evict-each-other.md`.
+    #[tokio::test]
+    #[should_panic = "an answer is cut off"]
+    async fn a_user_who_finds_the_port_full_costs_no_other_an_answer() {
+        const PLACES: usize = 2;
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let may_answer = &*Box::leak(Box::new(Semaphore::new(0)));
+        let (arrived, mut arrivals) = mpsc::unbounded_channel();
+        let download = move |Extension(connection): Extension<Connection>, user: axum::http::Uri| async move {
+            let mut admitted = std::pin::pin!(connection.belongs_to(user.path()));
+            // The test goes on once a place has been asked for, which the last user may have to wait for.
+            let is_admitted = futures::poll!(&mut admitted).is_ready();
+            arrived.send(()).unwrap();
+            if !is_admitted {
+                admitted.await;
+            }
+            drop(may_answer.acquire().await);
+        };
+        tokio::spawn(serve(listener, None, Router::new().route("/{user}", get(download)), PLACES / 2));
+        let mut sockets = Vec::new();
+        for user in 0..=PLACES {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            let request = format!("GET /{user} HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n");
+            socket.write_all(request.as_bytes()).await.unwrap();
+            arrivals.recv().await.unwrap();
+            sockets.push(socket);
+        }
+        may_answer.add_permits(1);
+        for mut socket in sockets {
+            let mut answer = String::new();
+            let _ = socket.read_to_string(&mut answer).await;
+            assert!(answer.starts_with("HTTP/1.1 200"), "an answer is cut off: {answer:?}");
+        }
+    }
+}

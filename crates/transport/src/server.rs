@@ -234,6 +234,8 @@ impl Server {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
     use futures::future::{join_all, try_join_all};
     use tokio::io::AsyncWriteExt;
     use tokio::task::{unconstrained, yield_now};
@@ -251,11 +253,13 @@ mod tests {
     struct Shared {
         pipes: Arc<Pipes>,
         delay: Duration,
+        dials: Arc<AtomicUsize>,
     }
 
     impl Sockets for Shared {
         fn connect<'a>(&'a self, address: &'a Address) -> BoxFuture<'a, io::Result<Connection>> {
             Box::pin(async {
+                self.dials.fetch_add(1, Relaxed);
                 let Connection { mut reader, writer, .. } = self.pipes.connect(address).await?;
                 let (late, mut feed) = tokio::io::duplex(1 << 16);
                 let delay = self.delay;
@@ -367,5 +371,42 @@ mod tests {
         let began = Instant::now();
         client.call(&address, &Ping).await.unwrap();
         assert!(began.elapsed() >= 2 * TIMEOUT);
+    }
+
+    /// An open bug: see `journal/bugs/every-node-dials-every-other.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "each call has dialled"]
+    async fn calls_that_overlap_share_a_connection() {
+        let sockets = Shared { delay: TIMEOUT / 10, ..Shared::default() };
+        let (client, address) = serve(&sockets).await;
+        try_join_all((0..16).map(|_| client.call(&address, &Ping))).await.unwrap();
+        let dials = sockets.dials.load(Relaxed);
+        assert!(dials <= 2, "each call has dialled: {dials} connections for 16");
+    }
+
+    /// Whether a member is answered by a thread whose rounds take 100 ms, behind so many callers who have hung up.
+    async fn is_answered_behind(gone: usize) -> bool {
+        let sockets = Shared::default();
+        let (client, address) = serve(&sockets).await;
+        let mut tasks = JoinSet::new();
+        for _ in 0..gone {
+            let (pipes, address) = (sockets.pipes.clone(), address.clone());
+            tasks.spawn(async move { drop(pipes.connect(&address).await) });
+        }
+        tasks.spawn(async {
+            loop {
+                advance(Duration::from_millis(100)).await;
+            }
+        });
+        yield_now().await;
+        client.call(&address, &Ping).await.is_ok()
+    }
+
+    /// An open bug: see `journal/bugs/busy-port-serves-those-who-left.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "the member is not answered"]
+    async fn a_busy_thread_answers_a_member_behind_callers_who_have_gone() {
+        assert!(is_answered_behind(0).await);
+        assert!(is_answered_behind(200).await, "the member is not answered");
     }
 }

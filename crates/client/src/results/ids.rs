@@ -81,3 +81,56 @@ impl<'a, F: Fetch> IdLookup<'a, F> {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use phantom_api::{Blob, ManifestPart};
+    use phantom_format::graph::encode_keys;
+
+    use super::*;
+
+    const SHARDS: i64 = 8;
+    const VERTICES_EACH: i64 = 100;
+
+    /// Makes each blob from its name, which is its kind and its shard.
+    struct Shards;
+
+    impl Fetch for Shards {
+        async fn fetch(&self, blob: &Blob) -> Result<Bytes> {
+            let (kind, shard) = blob.name.split_once(' ').unwrap();
+            let first = shard.parse::<i64>().unwrap() * VERTICES_EACH;
+            let keys = Vec::from_iter(first..first + VERTICES_EACH);
+            let ids = Column::texts(keys.iter().map(|key| format!("account-{key}")));
+            Ok(if kind == "keys" { encode_keys(&keys) } else { ids.encode() }.into())
+        }
+    }
+
+    /// An open bug: see `journal/bugs/naming-ids-costs-the-graph.md`.
+    #[tokio::test]
+    #[should_panic = "every id of the graph is held"]
+    async fn naming_a_few_vertices_holds_no_more_than_one_shards_ids() {
+        let part = |shard| {
+            let blob = |kind| Blob { name: format!("{kind} {shard}"), holders: Vec::new() };
+            ManifestPart {
+                output: blob("output"),
+                keys: blob("keys"),
+                ids: Some(vec![blob("ids")]),
+                with: Vec::new(),
+            }
+        };
+        let manifest = Manifest {
+            pieces: Vec::new(),
+            columns: Vec::new(),
+            has_chosen_columns: false,
+            decimals: Default::default(),
+            rows: 0,
+            parts: (0..SHARDS).map(part).collect(),
+        };
+        let mut lookup = IdLookup::new(&manifest, &Shards);
+        let keys = Column::ints((0..SHARDS).map(|shard| shard * VERTICES_EACH).collect());
+        assert_eq!(lookup.ids(keys).await.unwrap().get(1), Value::String(b"account-100"));
+        let held = lookup.ids.iter().flatten().map(Column::len).sum::<usize>() as i64;
+        assert!(held <= VERTICES_EACH + SHARDS, "every id of the graph is held: {held}");
+    }
+}

@@ -296,6 +296,25 @@ mod tests {
         assert_eq!(earlier.unwrap_err().culprit(), Some(&node.config.address));
     }
 
+    /// An open bug: see `journal/bugs/wide-columns-outgrow-scratch.md`.
+    #[tokio::test(start_paused = true)]
+    #[should_panic = "the whole column is in memory"]
+    async fn a_column_that_outgrows_its_scratch_room_does_not_pile_up_in_memory() {
+        const CHUNKS: usize = 64;
+        let disk = Arc::new(phantom_storage::MemoryDisk::default());
+        let network = phantom_transport::Network::in_process();
+        let workers = phantom_runtime::Workers::inline();
+        let node = &Context::open(crate::Config::for_tests(), network, disk, workers).await.unwrap();
+        *node.free_space.lock() = Some(phantom_storage::FreeSpace { device: 0, bytes: 1 << 20 });
+        let file = Arc::<ShelfFile>::default();
+        let mut column = Vec::new();
+        for _ in 0..CHUNKS {
+            column.extend(file.keep(node, vec![vec![0; 1 << 20]]).await);
+        }
+        let held = column.iter().filter_map(Kept::in_memory).count();
+        assert!(held <= CHUNKS / 2, "the whole column is in memory: {held} chunks of {CHUNKS}");
+    }
+
     #[test]
     fn the_columns_of_all_snapshots_share_one_half_of_the_disk() {
         let shelves = Shelves::default();

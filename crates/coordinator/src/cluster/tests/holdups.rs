@@ -296,3 +296,19 @@ fn a_visitor_waits_only_half_a_minute_beside_a_job_that_says_that_it_has_no_end(
         assert_starts_within(&mut working, job, PROMISED - 30);
     }
 }
+
+/// An open bug: see `journal/bugs/night-crawls-beside-endless-jobs.md`.
+#[test]
+#[should_panic = "the night has had less than a quarter of the time"]
+fn a_night_of_short_jobs_has_its_share_beside_endless_ones_that_leave_no_room() {
+    const JOBS: u64 = 30;
+    const SECONDS_EACH: u64 = 2;
+    let mut working = with_room_for_one_large_job();
+    working.submit("g", (0..4).map(|number| (large(number, "greedy"), ENDLESS)).collect(), 0);
+    working.work(10);
+    let night = (1..=JOBS).map(|number| (large(100 + number as usize, "night"), SECONDS_EACH));
+    working.submit("g", night.collect(), 0);
+    let seconds = working.seconds_until(10_000, |working| working.rig.done() == JOBS as usize).unwrap();
+    let bound = PROMISED + 4 * JOBS * (SECONDS_EACH + 1);
+    assert!(seconds <= bound, "the night has had less than a quarter of the time: it took {seconds} s");
+}

@@ -76,6 +76,7 @@ mod sitting_out;
 mod slow;
 mod sources;
 mod splits;
+mod stakes;
 mod stolen;
 mod stolen_nights;
 mod synced;

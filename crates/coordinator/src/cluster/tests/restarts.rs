@@ -137,3 +137,85 @@ fn nodes_that_were_stopped_together_are_not_held_back() {
     (0..3).for_each(|node| night.rig.start(node));
     assert!((0..NODES).all(|node| night.is_up(node)));
 }
+
+/// Whether any of eight nodes that are restarted in turn is held back, if something else is committed after each restart or not.
+fn holds_one_back(commits: bool) -> bool {
+    let mut night = Night::new();
+    (0..8).any(|node| {
+        night.restart(node);
+        let is_held_back = !night.is_up(node);
+        if commits && !is_held_back {
+            let name = format!("tiny{node}");
+            night.rig.begin(&load_request(&name, &name, 1000, None)).unwrap();
+            assert!(night.rig.cluster.tables.snapshots.named(name.as_str()).is_ok());
+        }
+        is_held_back
+    })
+}
+
+/// An open bug: see `journal/bugs/restarts-in-turn-starve-jobs.md`.
+#[test]
+#[should_panic = "the large job is given no turn"]
+fn a_large_job_is_given_a_turn_although_small_work_ends_between_the_stops() {
+    assert!(holds_one_back(false));
+    assert!(holds_one_back(true), "the large job is given no turn");
+}
+
+/// An open bug, in the same record. A pass of `rows` saves nothing, as this one does.
+#[test]
+#[should_panic = "no turn is long enough"]
+fn a_pass_that_cannot_save_gets_the_time_to_end_while_nodes_are_restarted_in_turn() {
+    const NEEDED: Duration = Duration::from_secs(30);
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    let mut longest = Duration::ZERO;
+    let mut wait_a_second = |rig: &mut Rig| {
+        rig.wait(1);
+        let ages = rig.cluster.view().running_passes().map(|(_, attempt)| rig.now - attempt.started_at);
+        longest = ages.fold(longest, Duration::max);
+    };
+    for node in (0..4).cycle().take(20) {
+        (0..2).for_each(|_| wait_a_second(&mut rig));
+        assert_eq!(rig.running(), [1]);
+        rig.tell(node, Report::Leaving);
+        // The node waits in vain for the pass to save.
+        (0..5).for_each(|_| wait_a_second(&mut rig));
+        rig.kill(node);
+        wait_a_second(&mut rig);
+        rig.start(node);
+        for _ in 0..60 {
+            if rig.cluster.status().nodes[node].state != api::ProcessState::Up {
+                wait_a_second(&mut rig);
+            }
+        }
+    }
+    assert!(longest >= NEEDED, "no turn is long enough: the longest took {longest:?}");
+}
+
+/// Whether a job starts within a minute in which two nodes of 24 keep restarting, so that one is always away.
+fn starts_beside_two_restarting_nodes(is_announced: bool) -> bool {
+    let mut rig = Rig::new(NODES, None);
+    let stop = |rig: &mut Rig, node| {
+        if is_announced {
+            rig.tell(node, Report::Leaving);
+        }
+        rig.kill(node);
+    };
+    stop(&mut rig, 2);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    [(2, 8), (8, 2)].into_iter().cycle().take(30).any(|(away, up)| {
+        rig.wait(2);
+        let has_started = !rig.passes.is_empty();
+        stop(&mut rig, up);
+        rig.start(away);
+        has_started
+    })
+}
+
+/// An open bug, in the same record.
+#[test]
+#[should_panic = "the job never starts"]
+fn two_nodes_that_keep_restarting_do_not_hold_up_the_others() {
+    assert!(starts_beside_two_restarting_nodes(false));
+    assert!(starts_beside_two_restarting_nodes(true), "the job never starts");
+}

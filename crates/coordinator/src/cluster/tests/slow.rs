@@ -407,3 +407,29 @@ fn a_pass_gets_its_answers_stored_although_its_replicas_are_slow_in_turn() {
     });
     assert!(has_a_quiet_minute);
 }
+
+/// Whether a machine of so many nodes is named, if it has little processor time and is heard only every 4 s.
+fn is_named_while_it_stutters(nodes: usize) -> bool {
+    let mut rig = Rig::new(6, None);
+    if nodes == 2 {
+        rig.describe = |node, process| process.machine = format!("m{}", node.max(1));
+        rig.kill(0);
+        rig.start(0);
+    }
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.wait(70);
+    rig.cores[..nodes].fill(1);
+    (0..30).any(|_| {
+        rig.hush(0..nodes, 3);
+        rig.hush(0..0, 1);
+        rig.cluster.status().nodes[0].slow.is_some()
+    })
+}
+
+/// An open bug: see `journal/bugs/stuttering-machine-of-two-nodes.md`.
+#[test]
+#[should_panic = "the machine is never named"]
+fn a_machine_that_stutters_is_named_however_many_nodes_it_has() {
+    assert!(is_named_while_it_stutters(1));
+    assert!(is_named_while_it_stutters(2), "the machine is never named");
+}

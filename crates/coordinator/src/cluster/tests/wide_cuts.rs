@@ -94,3 +94,18 @@ fn a_late_probe_does_not_cost_the_checkpoint_that_the_working_side_has_made() {
     assert_eq!(rig.job(1).state, JobState::Running);
     assert!(rig.job(1).resumed_from[restarts..].iter().all(|&superstep| superstep == 5), "it began anew");
 }
+
+/// An open bug: see `journal/bugs/cut-through-partners-stops-queries.md`.
+#[test]
+#[should_panic = "a shard has no source"]
+fn a_query_can_read_every_shard_although_each_side_of_a_cut_has_both_copies_of_some() {
+    let mut rig = Rig::new(NODES, None);
+    let snapshot = rig.cluster.tables.snapshots.named("g").unwrap().id();
+    let partners = rig.cluster.replication.snapshot_holders(snapshot)[0].clone();
+    let is_few = |node: usize| partners.iter().any(|it| it.0 == node);
+    let outsider = (0..NODES).find(|&node| !is_few(node)).unwrap();
+    let ring = ring_after(&mut rig, (partners[0].0, outsider), &|from, to| is_few(from) != is_few(to));
+    assert_eq!(ring.len(), NODES - 2);
+    let routes = crate::queries::results::routes_on_either_side(rig.cluster.view(), &[snapshot.body()]);
+    assert!(routes.iter().all(|route| !route.sources.is_empty()), "a shard has no source");
+}
