@@ -57,3 +57,5 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - Sums, `min` and `max` of decimals of over 38 digits fail.
 - With a machine of six restarted every 12 s, on a host with several times as much work as cores, a batch of 207 s had not ended after 1,038 s. It saved nothing in its first ten attempts, and then gained ground slowly, to superstep 223 of 400. A quiet host has not been tried since.
 - On that host [a large batch over one link of 4 Mbit/s](bugs/slow-link-never-takes-batch.md) again had not been taken after 170 s.
+- `resumed_from` once forgot a restart, after the nodes had given the catalogue back.
+- `estimate` was [30% too low](real-size.md) for a load at the real size.
