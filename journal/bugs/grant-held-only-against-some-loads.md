@@ -23,5 +23,7 @@ Another user's job is told of a cancellation, and of nothing else. A user whose 
 **Test.** `cluster/tests/load_roots.rs` in the coordinator tries each loader, giver and stage of a load. `tests/sandboxed/test_load_root_opens_closed_columns.py` has the operator's grant on real processes.
 Its test of what goes ahead used to assert this very grant on a user's snapshot, and now does so for a snapshot without the column.
 
+**Attempt to break it.** No leak was found. But a glob, or an emptied folder, counted as there for as long as its folder was, so its column could never be closed. Such a path is now listed, and is gone if that finds no file.
+
 **Cost.** A new field in the catalogue. A user cannot load a column under a name for which the operator closes that column to someone else, so a grant of `*` with `--except` reserves those columns' names.
 A grant that an earlier build accepted stays, so the changelog says to give it again.

@@ -137,6 +137,18 @@ def test_the_operator_too_can_close_a_users_column_only_then() -> None:
     assert_refused(cluster, "load", "pay-2", *wages(write(file)), token=ann)
 
 
+def test_files_are_gone_although_the_folder_of_their_glob_stays() -> None:
+    ROOT.mkdir()
+    cluster = Cluster(2, "--load-root", str(ROOT))
+    ann = cluster.user("ann")
+    for name, way in [("glob", ROOT / "glob/pay_*.csv"), ("folder", ROOT / "folder")]:
+        file = write(ROOT / name / "pay_1.csv")
+        cluster.run("load", name, *wages(way), token=ann)
+        assert_refused(cluster, "grant", name, *CLOSING)
+        file.unlink()
+        cluster.run("grant", name, *CLOSING)
+
+
 def check_later_root(root: Path) -> None:
     file = write(SCRATCH / "disk/monday/pay.csv")
     ROOT.symlink_to(SCRATCH / "disk")

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_api::{ErrorKind, Result};
-use phantom_delegate::tasks::Admit;
+use phantom_delegate::tasks::{Admit, FindFiles};
 use phantom_delegate::{Roots, Task};
 use phantom_store::Error;
 
@@ -16,12 +16,16 @@ const PATIENCE: Duration = Duration::from_secs(5);
 impl Coordinator {
     /// Whether all the `paths` are there, and lie in the `roots`.
     pub(crate) async fn admits(&self, paths: Vec<String>, roots: &[String]) -> Result<bool> {
-        let here = |task: Admit| async {
+        self.passes(&paths, Admit(paths.clone(), Roots(roots.to_vec()))).await
+    }
+
+    /// Whether a `task` finds nothing wrong with its `paths`.
+    async fn passes<T: Task>(&self, paths: &[String], task: T) -> Result<bool> {
+        let here = |task: T| async {
             let (turn, _) =
-                self.survey_turns.turn_for(task.0.clone(), PATIENCE).await.map_err(Error::Busy)?;
+                self.survey_turns.turn_for(paths.to_vec(), PATIENCE).await.map_err(Error::Busy)?;
             turn.call(|| task.run()).await
         };
-        let task = Admit(paths, Roots(roots.to_vec()));
         let why = match tokio::time::timeout(2 * PATIENCE, self.delegates.run(&task, here)).await {
             Ok(Ok(_)) => return Ok(true),
             Ok(Err(Error::Access { outage: None, .. })) => return Ok(false),
@@ -40,7 +44,8 @@ impl Coordinator {
     ) -> Result<BTreeSet<String>> {
         let mut gone = BTreeSet::new();
         for path in paths {
-            if !path.ends_with('…') && !self.admits(vec![path.clone()], roots).await? {
+            let task = FindFiles(Admit(vec![path.clone()], Roots(roots.to_vec())));
+            if !path.ends_with('…') && !self.passes(std::slice::from_ref(&path), task).await? {
                 gone.insert(path);
             }
         }

@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use crate::Task;
 use crate::probe::{Probe, Prober};
 use crate::tasks::{
-    Abandon, Admit, Announce, Begin, Check, Claim, CountMissing, CreateDestination, Discard, Finish, Locate,
-    Prepare, Survey,
+    Abandon, Admit, Announce, Begin, Check, Claim, CountMissing, CreateDestination, Discard, FindFiles,
+    Finish, Locate, Prepare, Survey,
 };
 
 /// Asks a node to carry out a task.
@@ -33,6 +33,7 @@ pub fn serve(server: Server, workers: &Workers, export_turns: &Mounts, input_tur
     });
     let handlers = [
         handle::<Admit>,
+        handle::<FindFiles>,
         handle::<Locate>,
         handle::<CountMissing>,
         handle::<Check>,

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use phantom_publish::owners;
 use phantom_publish::staging::{Folder, Outcome, TurnId};
-use phantom_store::{Error, Moves};
+use phantom_store::{Cause, Error, Moves};
 use phantom_tables::{Input, Plan};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -43,6 +43,26 @@ impl Task for Admit {
 
     fn run(self) -> Result<(), Error> {
         self.1.admit_all(&self.0)
+    }
+}
+
+/// Fails as [`Admit`] does, and also for a path that names no file, such as an emptied folder.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindFiles(pub Admit);
+
+impl Task for FindFiles {
+    const NAME: &str = "find files";
+    type Output = ();
+
+    fn paths(&self) -> Vec<String> {
+        self.0.paths()
+    }
+
+    fn run(self) -> Result<(), Error> {
+        let Admit(paths, roots) = self.0;
+        roots.admit_all(&paths)?;
+        let empty = paths.iter().find(|path| phantom_tables::names_no_file(path, &roots.0));
+        empty.map_or(Ok(()), |path| Err(Error::at(path, Cause::Store("it has no file".into(), None))))
     }
 }
 

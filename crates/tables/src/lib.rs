@@ -44,7 +44,7 @@ pub use self::checks::{Check, Checks};
 pub use self::extents::Extents;
 pub use self::identity::Identity;
 pub use self::listing::lake::{LOG_NAMES, logged_table_among, table_marked_by};
-pub use self::listing::{NAMING_PREFIX, STAGED_PREFIX, TURN_PREFIX};
+pub use self::listing::{NAMING_PREFIX, STAGED_PREFIX, TURN_PREFIX, names_no_file};
 pub use self::origins::{MOST_ORIGINS, Origin, Run};
 pub use self::parquet::{
     ColumnwiseWriter, Excerpt, LABEL_KEY, ParquetWriter, RowGroup, decode_excerpt, is_damaged, result_label,

@@ -84,6 +84,14 @@ impl Shared {
     }
 }
 
+/// Whether a `path` within some `roots` has been seen to name no file. One that cannot be listed may name any.
+pub fn names_no_file(path: &str, roots: &[String]) -> bool {
+    match find(path, &mut Walk::within(Some(roots))) {
+        Ok(finds) => finds.iter().all(|find| find.files.is_empty()),
+        Err(error) => matches!(error, Error::Access { reason, .. } if reason == globs::NO_MATCH),
+    }
+}
+
 /// A folder that a glob matches is found as if it had been named.
 fn find(path: &str, walk: &mut Walk) -> Result<Vec<Find>, Error> {
     let Some(matches) = globs::expand(path, walk)? else {

@@ -35,6 +35,9 @@ pub struct Match {
     pub visible: usize,
 }
 
+/// Why a glob is refused whose search has ended well.
+pub const NO_MATCH: &str = "this glob matches nothing";
+
 /// A folder to look into, which may turn out to be a file.
 struct Lead {
     folder: String,
@@ -84,7 +87,7 @@ pub fn expand(path: &str, walk: &Walk) -> Result<Option<Vec<Match>>, Error> {
     }
     if matches.iter().all(|found| found.children.is_empty()) {
         // A folder that has not been mounted here looks the same.
-        return Err(Error::at(path, Cause::Store("this glob matches nothing".into(), None)));
+        return Err(Error::at(path, Cause::Store(NO_MATCH.into(), None)));
     }
     matches.append(&mut search.dotted);
     Ok(Some(matches))

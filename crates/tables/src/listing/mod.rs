@@ -21,6 +21,7 @@ use phantom_store::file::{CHANGED, File, is_hidden, partitions_in};
 use phantom_store::{Cause, Error, Walk};
 use rustix::io::Errno;
 
+pub use self::finds::names_no_file;
 use self::finds::{Extent, Find, Shared};
 use self::hidden::PassedOver;
 use self::lake::Logs;
