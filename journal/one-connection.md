@@ -1,9 +1,10 @@
 # One connection, one count, one road
 
-**This is a design. None of it is on the main line.** Three kinds of bug remain: waits that never end, overload that feeds on itself, and work that grows with the files or with the square of the nodes.
-Their mends meet in the same code, so they are designed together here, in eight parts. [The last section](#the-order-of-landing) divides the files.
+**This is a design, and none of it is in the product.** The shared connection is [built and measured](#what-has-been-built), in a commit that is only kept in the history.
+Three kinds of bug remain: waits that never end, overload that feeds on itself, and work that grows with the files or with the square of the nodes.
+Their mends meet in the same code, so they are designed together here, in eight parts. [The order of landing](#the-order-of-landing) divides the files.
 
-Figures marked *measured* come from independent tests of d6836233, or from [a thousand nodes](thousand-nodes.md). **All else is reasoned from the code at 5493e834,** and every constant is a first guess.
+Figures marked *measured* come from independent tests of d6836233, or from [a thousand nodes](thousand-nodes.md). **All else, but for the last section, is reasoned from the code at 5493e834,** and every constant is a first guess.
 N is nodes, S shards (4N), P the splits of a vertex table, and T the silence timeout. Paths are under `crates/`, without their `src/`.
 
 ## The problem
@@ -28,12 +29,12 @@ A `Client` has one connection to each peer, and at most one dial under way. A ca
 - **Cancelling.** Dropping a call resets its stream, and closes nothing.
 - **Windows.** Each stream has a window, and streams take turns by the frame. The connection has no window that matters, so a reader that stops holds up only itself.
 - **Checksums.** Every byte, the multiplexer's own too, lies in today's numbered frames. A damaged grant of window would otherwise be a silent hang.
-- **Silence belongs to the connection.** While a call is open the caller sends empty frames, and the server sends them only while it hears something. So a link that is dead one way falls silent both ways.
-  Silence fails all its calls with `TimedOut`, and patient ones share the next dial. That keeps today's escape from one connection that starves alone.
+- **Silence belongs to the connection.** While a call is open the caller sends keep-alives, and the server sends its own only while it hears something. So a link that is dead one way falls silent both ways.
+  Each call fails with `TimedOut` after its own T of that. The first retires the connection, and later calls share the next dial. That keeps today's escape from one connection that starves alone.
 - **Heartbeats never wait behind bulk.** They stay off this connection. A node opens a second session to the leader, `Purpose::Pulse`, for `Report::Heartbeat` and `Order::Heartbeat` alone.
   The leader's task for it writes the time and the `Vitals` to a cell for that node, without the lock, and the tick reads the cells. The pulse names its session, and either one's end ends both.
 
-**Types.** `transport/calls/`: `Peers` (the map of dials), `Line` (one connection and its task), and `Stream`. `coordinator/pulse.rs` and `node/pulse.rs`: `Pulse`.
+**Types.** `transport/calls/`: `Line` (one connection and its task), `Streams` (turns and windows, with no I/O) and `Stream`. `coordinator/pulse.rs` and `node/pulse.rs`: `Pulse`.
 **Deletes.** The idle pool and its three constants, the turn for each holder in `reshape/pull.rs`, `hear_part`, and the probe's own `Client`. **Changes** `WIRE`.
 
 **Counted tests.** 1,000 calls at once, half given up, dial once. A night in the simulation has at most 1.5 dials for each ordered pair at N = 8 and 32: one for calls, and half a link of the mesh.
@@ -45,9 +46,8 @@ With a report of 100 MB on a slow link, every heartbeat arrives within its perio
 | Calls on the mesh's links | Those end with each epoch, the leader has none, and in a grid most pairs have none |
 | One connection for both directions | Halves the dials, but needs a rule for two that dial at once, and hides a firewall that passes one way |
 | QUIC | Its timers and congestion control would have to run in the simulation, and users would have to open UDP |
+| `h2` | It works, but [takes three times the memory](#what-has-been-built) for each peer |
 | Heartbeats as a stream with priority | No priority passes what is already in the kernel's buffer, or the leader's lock |
-
-`h2` is tried before a multiplexer of our own. It must replay on a paused clock, bear any number of resets, and be small when idle, since a node of 300 MiB may have 2,000 connections.
 
 ## 2. Nothing is done for a caller that has gone
 
@@ -232,3 +232,64 @@ Step 0 is one small commit: the new messages and fields in `protocol/`, `WIRE` a
 3. Then the budget, and parts 6 and 7. Run 1,000 nodes only after the columns of part 6.
 
 Part 6 is the largest, and the least sure: nobody has timed a round of whole columns through the grid. Time that before deleting the pulls.
+
+## What has been built
+
+Commit 9249857f has part 1 without the pulse, the dropping of handlers from part 2, and the count on calls from part 3. It changes only `transport/`, and adds `runtime/progress.rs`.
+Its parent 6deab670 does the same with `h2`. Take the code with `git cherry-pick 491651c9 6deab670 9249857f`.
+
+### Measured
+
+`cargo run --release -p phantom-transport --example calls -- tls` calls between two threads over loopback. The heap gave pages back as a node's does, with `MALLOC_MMAP_THRESHOLD_=2097152 MALLOC_TRIM_THRESHOLD_=4194304`.
+These are medians and ranges of five alternating runs, on two shared cores of **a very busy host,** so trust memory and processor time over the clock. Those two count both ends.
+Both multiplexers had chunks of 64 KiB and windows of 1 MiB, where 6deab670 itself has 4 MiB.
+
+| with TLS | a connection for each call | `h2` 0.4.21 | **our own** |
+|---|---|---|---|
+| an idle connection, KiB | 30 | 100 | 36 |
+| the same after 2 MiB | 58 | 106 (102 to 112) | 36 |
+| a small call, µs | 27 (27 to 109) | 50 (43 to 64) | 39 (36 to 42) |
+| the same, core-µs | 40 (29 to 78) | 60 (53 to 95) | 44 (42 to 58) |
+| 64 at once, core-µs each | 36 (33 to 41) | 12 (11 to 13) | 8 (7 to 9) |
+| a call and one that is given up, core-µs | **2,469** (2,428 to 2,894) | 79 (65 to 148) | **57** (50 to 135) |
+| a small call beside four large ones, ms | 19 (13 to 27) | 10 (8 to 11) | 7 (5 to 8) |
+| answers of 2 MiB, MB/s | 411 (348 to 589) | 355 (282 to 403) | 396 (365 to 502) |
+| the same, core-ms each | 5.0 (4.6 to 5.1) | 5.9 (5.3 to 6.4) | 5.5 (4.5 to 5.5) |
+| four at once, MB/s | 520 (351 to 574) | 301 (289 to 377) | 436 (388 to 528) |
+| the same, core-ms each | 5.3 (4.9 to 5.4) | 6.6 (5.8 to 7.5) | 5.5 (5.4 to 5.8) |
+| **without TLS** | | | |
+| an idle connection, KiB | 12 | 82 | 18 |
+| a small call, µs | 24 (23 to 75) | 42 (41 to 141) | 31 (31 to 117) |
+| four answers of 2 MiB at once, MB/s | 812 (623 to 1,335) | 431 (370 to 499) | 506 (421 to 636) |
+| the same, core-ms each | 2.9 (2.3 to 3.3) | 4.9 (4.3 to 4.9) | 4.2 (3.9 to 4.5) |
+
+| counted, on a paused clock | before | now |
+|---|---|---|
+| dials for 1,000 calls at once, half of them given up, and one more an hour later | 1,001 | 1 |
+| queued handlers that begin, of 1,000 whose callers have gone | 1,000 | 0 |
+
+**We chose our own, for its memory.** A node has both ends of a connection for each peer, so 1,000 peers would take about 105 MiB with `h2` and 35 with ours, and such nodes have run in 270.
+Chunks of 16 KiB did not help `h2`, which has 100 KiB before any bulk. Ours is about 880 lines with the client, where `h2` needed 610 around it.
+`h2` does replay on a paused clock, if it is told to remember no reset streams, which it would expire by the real one. Its limits on resets must be lifted too, since a server that is behind looks to it like one under attack.
+
+**It costs** about 10 µs for a lone small call, and one more copy of all bulk. That is 5 to 10% more processor time with TLS, and up to 45% without. Four large answers at once came 16% slower with TLS, and 38% without.
+The copy lets a call allocate its own parts, so that they are charged to its work. Lending those to the connection would save it, and was not tried.
+
+### Wrong guesses
+
+- With the C library's default heap, `h2` took three times the processor for four large answers, and we nearly rejected it for that. On a heap that keeps its pages it takes 1.4 times as much. Most of the gap was pages given back and faulted in again.
+- We thought that checksummed frames beneath a multiplexer would catch any damage. A test that flips each byte in turn hung: a damaged *length* waits for its body, and the keep-alives that trickle into it count as life.
+  That was our framing, and not `h2`. A head now has a fixed size, and bounds the frame after it.
+
+### Tested, and not
+
+All 199 tests of `transport` and `storage` pass, and those of calls and the server passed 20 times in a row. One that counted two dials now counts one, and two were rewritten for the new frames: the repeated message, and the fuzzed requests.
+Ten are new. Each rule was taken out in turn, and a test failed for it: resets, turns, keep-alives only while the caller is heard, the check of an idle connection, counts that must change, and inheriting the link's progress.
+
+**No other crate has been compiled against it, and neither the simulation nor any cluster has run on it.** Replay is shown only within `transport`, where the same calls send the same packets. So nothing here shows yet that the collapse ends. What remains, in order:
+
+1. Raise `WIRE`, run the simulation and the tests of slow links, and count a night's dials. Check the table of part 2 against that, since it is only read from the code.
+2. `health/link.rs` expects a measurement that is cut short to close its connections. `probe.rs` still makes a `Client` for each probe.
+3. Checksums and TLS of all calls now run on the sockets' thread, where a driver used to do its own. That may delay supersteps, and one peer's bulk has one core and one TCP flow. Neither is measured, nor is the window on a long link.
+4. A call that joins a dial in the second half of its timeout dials again, so it may take 1.5 T to fail. A caller that falls silent without closing keeps its handlers for two minutes and T. The number of streams has no bound.
+5. Only the bytes of calls raise a count, and nothing watches one. `Workers` does not carry the scope yet, and `watch`, `Queue` and the limit of eight waits are not written.
