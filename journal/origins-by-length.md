@@ -3,7 +3,7 @@
 **The problem.** [`origin`](one-account.md#origin) made `cycles` with `members`, and with neither a time nor sources, six times as slow as in 32410fc1 at 4e6 payments. Every vertex near a hub is a landmark, 128 at a time,
 so the time grows with the square of the graph.
 
-**State: the method below is built and tested, and is not in 0.2.0.** At 750 lines it came too late for the release. It is commits 58c29ca9 and 4775620c, and reverting the commit "Take the new method for origins out again" brings it back.
+**State: the method below was built and tested, and is not in 0.2.0.** At 750 lines it came too late for the release. Its commits, 58c29ca9 and 4775620c, did not reach this repository, so it must be built again from this description.
 
 ## Options
 
