@@ -205,7 +205,7 @@ BUGS = [
     Bug(
         "planned-copies",
         [*SHORTEN_ROUTES, *TRUST_THE_PLAN],
-        "--kinds waiting_loads --faults 2 --memory-mib 8192",
+        "--kinds waiting_loads --faults 4 --memory-mib 128",
         "done means on two machines",
         "16 --silences",
     ),

@@ -74,7 +74,7 @@ pub async fn load(
         has_stored_properties: false.into(),
     };
     let work = async {
-        let mut copies = Some(inherited::check(run, &order));
+        let mut copies = Some(inherited::check(run, &order.copies));
         let beside = try_join_all(copies.take_if(|_| order.haste == Haste::None));
         let (loaded, _) = futures::try_join!(attempt.store_and_lay_out(), beside)?;
         try_join_all(copies).await?;

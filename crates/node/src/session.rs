@@ -181,7 +181,7 @@ impl Session {
                 self.runs.get_mut(&id).expect("it has just started").input = Some(input);
             }
             Order::CompleteLoad(id, copies) => self.start(id, |run| async move {
-                inherited::complete(&run, &copies).await.map(|()| Event::Loaded(None, None))
+                inherited::check(&run, &copies).await.map(|()| Event::Loaded(None, None))
             }),
             Order::Awaited(load, awaited) => *self.node.open_loads.of(load).awaited.lock() = Some(awaited),
             Order::ForgetLoad(load) => {

@@ -36,8 +36,8 @@ pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
 pub use liveness::{STRETCH, Silence, heartbeat};
 pub use order::{
-    Awaited, Build, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, Resumed, RouteVersion,
-    Sum,
+    Awaited, Build, EarlierCopies, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, Resumed,
+    RouteVersion, Sum,
 };
 pub use phantom_format::pass::{PassReport, Step};
 pub use report::{

@@ -33,7 +33,7 @@ pub enum Order {
     /// Load a snapshot, then build its layout under the same run.
     Load(RunId, Load),
     /// Ends a load of which an earlier attempt has stored everything, by making these copies whole.
-    CompleteLoad(RunId, Vec<Want>),
+    CompleteLoad(RunId, EarlierCopies),
     /// Jobs wait for this [load](Load::load).
     Awaited(RunId, Awaited),
     /// A [load](Load::load) has ended, so what its attempts have saved can go.
@@ -165,8 +165,19 @@ pub struct Load {
     pub resumed: Option<Resumed>,
     /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
     pub stored_splits: Vec<crate::HeldSplit>,
-    /// The stored splits and the inherited segments of which it must have a sound copy before it reports the load done.
-    pub copies: Vec<Want>,
+    /// Of the stored splits and the inherited segments.
+    pub copies: EarlierCopies,
+}
+
+/// What was stored before an attempt at a load, and one member must make sure of before it reports the load done.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EarlierCopies {
+    /// Names the load. What is older than that may have rotted unseen, and is read back.
+    pub load: RunId,
+    /// The shards of which the member must have a sound copy.
+    pub own: Vec<Want>,
+    /// The shards that it has each of their `holders` read back, since those are not told to themselves.
+    pub others: Vec<Want>,
 }
 
 /// What a load puts off or gives up while nodes keep failing, so that the steps which cannot be resumed fit between two failures.

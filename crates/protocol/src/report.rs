@@ -246,6 +246,8 @@ pub enum Event {
     Needs(u64),
     /// Some replicas have synced more of what the node stores. It comes before the event that lets that be committed.
     Synced(Synced, RouteVersion),
+    /// Another node has failed to read back its copy of something that a load inherits.
+    Unsound(Address, Object),
 }
 
 /// A mount or a bucket that has left a call unanswered.

@@ -235,7 +235,7 @@ impl Replicas {
     }
 
     /// Succeeds if every holder reads back every piece of the shard.
-    async fn verify(&self, want: &Want) -> Result<(), Failure> {
+    pub async fn verify(&self, want: &Want) -> Result<(), Failure> {
         let &Want { object, shard, pieces, .. } = want;
         let counts = want.holders.iter().map(|holder| self.ask(holder, Verify(object, shard), Vec::new()));
         match want.holders.iter().zip(try_join_all(counts).await?).find(|(_, (sound, _))| *sound < pieces) {

@@ -120,15 +120,12 @@ impl Cluster {
         let nodes_by_rank = group.nodes().to_vec();
         let nodes = nodes_by_rank.len();
         let (offer, offered) = like::Offer::new(self.view(), &self.loads[&key], replicas.len());
-        let mut copies = self.copies_to_check(&offered, &nodes_by_rank);
-        for (node, splits) in self.inherit_splits(&key, &nodes_by_rank) {
-            copies.entry(node).or_default().extend(splits);
-        }
+        self.loads.get_mut(&key).offered = offered;
+        let copies = self.earlier_copies(&key, &nodes_by_rank);
         let room = users::room(self.view());
         let load = self.loads.get_mut(&key);
-        load.numbered.take_if(|it| it.replicas.len() != replicas.len() || !offered.segments.is_empty());
+        load.numbered.take_if(|it| it.replicas.len() != replicas.len() || !load.offered.segments.is_empty());
         let resumed = load.numbered.as_ref().and_then(|it| it.offer(&self.members));
-        load.offered = offered;
         load.room_at_start = load.room_at_start.or(room);
         let splits = load.divide(replicas.len(), &load.cut_off.usable(group.nodes(), &self.members));
         let has_ample_memory =
@@ -147,7 +144,7 @@ impl Cluster {
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
             let stored_splits = splits.iter().filter_map(|split| held.get(split).cloned()).collect();
-            let copies = copies.get(&nodes_by_rank[peers.rank]).cloned().unwrap_or_default();
+            let copies = copies[&nodes_by_rank[peers.rank]].clone();
             Order::Load(
                 run,
                 protocol::Load {

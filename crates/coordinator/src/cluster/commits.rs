@@ -24,6 +24,9 @@ impl Cluster {
         if let Event::SplitStored(split, holders) = &event {
             return self.note_stored_split(run, *split, holders);
         }
+        if let Event::Unsound(holder, object) = &event {
+            return self.note_unsound_copy(holder, *object);
+        }
         let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the
         // consequence.

@@ -2,7 +2,7 @@
 //!
 //! In the latter case the next attempt only brings that snapshot back to two copies on the nodes that are left. Its layout is left to the jobs.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use phantom_protocol::{Order, Peers, RunId};
@@ -11,7 +11,6 @@ use tracing::info;
 
 use super::Cluster;
 use crate::ids::{LoadKey, NodeId};
-use crate::membership::Standing;
 use crate::placement;
 use crate::runs::{Group, Launch, LoadProgress, Progress, Work};
 use crate::work::{NumberedAttempt, StoredSnapshot};
@@ -42,10 +41,10 @@ impl Cluster {
         }
     }
 
-    /// A group with the nodes that only store, which fetch their own copies.
+    /// A group with the spares and the nodes that only store, which fetch their own copies.
     fn with_storing_nodes(&self, group: &Arc<Group>) -> Arc<Group> {
-        let storing =
-            Vec::from_iter(self.members.roster().whose(|standing| standing == Standing::StoresOnly));
+        let mut storing = self.members.storing_ring().ordinary_nodes().to_vec();
+        storing.retain(|&node| !group.overlaps(&[node]));
         match storing.is_empty() {
             true => group.clone(),
             false => Arc::new(Group::new(&[group.nodes(), &storing].concat(), &self.members)),
@@ -66,7 +65,7 @@ impl Cluster {
             && replicas.iter().flatten().all(|node| nodes.contains(node))
             && self.has_inherited_segments(key);
         let record = self.loads[key].snapshot(stored.id, &stored.summary, self.cx.now());
-        let mut copies: BTreeMap<_, Vec<_>> = self.inherit_splits(key, group.nodes());
+        let mut copies = self.earlier_copies(key, group.nodes());
         if !is_at_hand || self.loads[key].splits.iter().ne(record.splits.iter().copied()) {
             self.forget_stored_snapshot(key);
             return false;
@@ -82,13 +81,14 @@ impl Cluster {
                 pieces: pieces[shard],
                 holders: holders.clone(),
             });
-            replicas.iter().for_each(|&node| copies.entry(node).or_default().extend(wants.clone()));
+            replicas
+                .iter()
+                .for_each(|&node| copies.get_mut(&node).expect("it is a member").own.extend(wants.clone()));
             stored.possible_holders[shard].retain(|node| !replicas.contains(node));
             stored.possible_holders[shard].extend(replicas);
         }
-        let order = |run, peers: Peers, _| {
-            Order::CompleteLoad(run, copies.get(&group.nodes()[peers.rank]).cloned().unwrap_or_default())
-        };
+        let order =
+            |run, peers: Peers, _| Order::CompleteLoad(run, copies[&group.nodes()[peers.rank]].clone());
         let launch = Launch {
             work: Work::Load(key.clone()),
             group: group.clone(),

@@ -37,6 +37,7 @@ mod completion;
 mod crashes;
 mod departures;
 mod durability;
+mod earlier_copies;
 mod early_jobs;
 mod exports;
 mod faults;

@@ -3,34 +3,16 @@
 //! A segment is deleted with the last snapshot that lists it. A load does not hold those that it is to inherit, since it can read
 //! their files instead. So an attempt is stopped if one of them goes, and is committed only once all are durable.
 
-use std::collections::BTreeMap;
-
 use phantom_protocol::RunId;
-use phantom_storage::{Object, Want};
+use phantom_storage::Object;
 use tracing::{info, warn};
 
 use super::Cluster;
-use crate::ids::{LoadKey, NodeId};
+use crate::ids::LoadKey;
 use crate::queries::presence::Presence;
 use crate::replication::Survey;
-use crate::work::Offered;
 
 impl Cluster {
-    /// For each of these `nodes`, the copies that it has of the segments which an attempt is `offered`, and must read back.
-    pub(super) fn copies_to_check(&self, offered: &Offered, nodes: &[NodeId]) -> BTreeMap<NodeId, Vec<Want>> {
-        let mut copies = BTreeMap::<_, Vec<_>>::from_iter(nodes.iter().map(|&node| (node, Vec::new())));
-        for (object, pieces) in offered.segments.iter().flat_map(|segment| segment.series()) {
-            let by_shard = self.replication.holders(object).unwrap_or_default();
-            for ((shard, nodes), pieces) in (0..).zip(by_shard).zip(pieces) {
-                let want = Want { object, shard, pieces, holders: self.members.roster().addresses(&nodes) };
-                for node in nodes {
-                    copies.entry(node).and_modify(|wants| wants.push(want.clone()));
-                }
-            }
-        }
-        copies
-    }
-
     /// Whether all that a load's last attempt has inherited is still there.
     pub(super) fn has_inherited_segments(&self, key: &LoadKey) -> bool {
         let is_at_hand = |object| self.replication.is_reachable(object, self.members.roster());

@@ -13,7 +13,6 @@ use phantom_transport::Address;
 use super::Cluster;
 use crate::ids::{LoadKey, NodeId};
 use crate::like;
-use crate::membership::Standing;
 use crate::runs::Work;
 use crate::tables::records::{Record, SplitsRecord};
 
@@ -52,10 +51,8 @@ impl Cluster {
         let nodes = BTreeSet::from_iter(nodes);
         let objects = loads[key].splits.iter().map(|split| split.object());
         let mut placed = BTreeMap::from_iter(objects.map(|it| (it, replication.split_replicas(it, members))));
-        // Repair sees to the copies of the nodes that only store.
-        for replicas in placed.values_mut() {
-            replicas.retain(|node| nodes.contains(node) || members.standing(*node) != Standing::StoresOnly);
-        }
+        // Repair sees to the copies of the spares, and of the nodes that only store.
+        placed.values_mut().for_each(|replicas| replicas.retain(|node| nodes.contains(node)));
         let replicas = |split: &StoredSplit| placed[&split.object()].clone();
         let sources = |split: &StoredSplit| {
             let mut holders = replication.split_holders(split);
@@ -63,9 +60,7 @@ impl Cluster {
             members.roster().addresses(&holders)
         };
         let splits = &mut loads.get_mut(key).splits;
-        let useless = splits.take_useless(|split| {
-            !sources(split).is_empty() && replicas(split).iter().all(|node| nodes.contains(node))
-        });
+        let useless = splits.take_useless(|split| !sources(split).is_empty());
         splits.inherited = splits.iter().map(|split| (split, replicas(&split))).collect();
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for (split, replicas) in &splits.inherited {

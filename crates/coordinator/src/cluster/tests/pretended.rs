@@ -15,7 +15,7 @@ impl Rig {
             Order::Load(run, load) => drop(self.loads.entry(run).or_default().insert(node, load)),
             Order::CompleteLoad(run, copies) => {
                 let event =
-                    self.complete(node, run, &copies).map_or(Event::Loaded(None, None), Event::Failed);
+                    self.complete(node, run, &copies.own).map_or(Event::Loaded(None, None), Event::Failed);
                 return Some(Report::Run(run, event));
             }
             Order::Build(run, build) => {

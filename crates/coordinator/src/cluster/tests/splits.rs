@@ -50,10 +50,10 @@ impl Rig {
     fn end_attempt(&mut self) -> bool {
         let (run, orders) = self.latest_attempt();
         for (&node, order) in &orders {
-            for want in &order.copies {
+            for want in &order.copies.own {
                 assert!(self.nodes_with(want.object).iter().any(|&it| want.holders.contains(&address(it))));
             }
-            assert!(self.complete(node, run, &order.copies).is_none());
+            assert!(self.complete(node, run, &order.copies.own).is_none());
             let report = self.finish_load(run, order);
             self.tell(node, report);
         }
@@ -307,4 +307,47 @@ fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() 
     rig.destroy(&[0]);
     rig.wait(1);
     assert!(!names_first(&ask(&mut rig)));
+}
+
+impl Rig {
+    /// Has a split stored for `h`, with one copy on a spare of a large ring. Returns the spare.
+    fn store_split_on_spare(&mut self) -> (Object, usize) {
+        self.loads_hang = true;
+        self.begin(&request("h", None)).unwrap();
+        let (run, orders) = self.latest_attempt();
+        let spare = (0..self.disks.len()).find(|node| !orders.contains_key(node)).unwrap();
+        let route = orders.values().flat_map(|order| &order.routes).find(|route| stores_on(route, spare));
+        let route = Route { shard: 0, ..route.unwrap().clone() };
+        let split = StoredSplit { pieces: 2, bytes: 500, ..StoredSplit::empty(run, 0) };
+        self.store(split.object(), 0b11, std::slice::from_ref(&route));
+        self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas().unwrap().to_vec())));
+        self.end_attempt();
+        (split.object(), spare)
+    }
+}
+
+#[test]
+fn a_load_inherits_a_split_that_is_on_a_spare_and_does_not_credit_that_copy_unless_it_reads_back() {
+    let mut rig = Rig::new(33, None);
+    let (object, spare) = rig.store_split_on_spare();
+    rig.begin(&request("next", Some("h"))).unwrap();
+    let (run, orders) = rig.latest_attempt();
+    let asks_spare = |order: &Load| {
+        order.copies.others.iter().any(|want| want.object == object && want.holders == [address(spare)])
+    };
+    let (&asker, _) = orders.iter().find(|(_, order)| asks_spare(order)).unwrap();
+
+    rig.held_repairs = Some(Vec::new());
+    rig.disks[spare].insert((object, 0), 0b01);
+    rig.tell(asker, Report::Run(run, Event::Unsound(address(spare), object)));
+    assert!(rig.end_attempt());
+    rig.wait(5);
+    assert!(rig.cluster.tables.snapshots.named("next").is_err());
+    for (node, task) in rig.held_repairs.take().unwrap() {
+        let report = rig.obey(node, Order::Repair(task)).unwrap();
+        rig.tell(node, report);
+    }
+    rig.wait(5);
+    assert!(rig.cluster.tables.snapshots.named("next").is_ok());
+    assert_eq!(rig.disks.iter().filter(|disk| disk.get(&(object, 0)) == Some(&0b11)).count(), 2);
 }
