@@ -487,3 +487,16 @@ An independent reader, who wrote none of these changes, read every line that was
 | `footprints`, and two tests in `tests/api/limits.rs` | **As strict.** A peak below the reading before it counts as no growth, where the subtraction overflowed. The bounds are the same |
 | the end of the simulation's `question_storm`, which is new | **As strict as its first version,** which took unread rot and a lost machine for one loss. The second took away only the rotten machine, which was looser. The third waits for the scrub, and takes away any machine |
 | the simulation's shapes, and the patterns of three planted bugs | The same values, written once, and the same bugs in the code as it now stands |
+
+## Since 73052adc
+
+An independent reader, who wrote none of these changes, read those of `970ce915` and `514f5539`. Nothing was run. No limit or seed changed.
+
+| test | verdict |
+|---|---|
+| the audit leaves the first fault of a round until the users' jobs have ended | **Stricter, with less variety.** No fault is shorter or rarer, and no rule changed. In at least 40% of the rounds of several faults, all used to be mended in one instant. There the first is now mended alone and after the recovery, so two machines return together, or one in mid-recovery, only in the other rounds |
+| the simulation cuts the frames of a slow connection into chunks of one second | **As strict.** It removes a silence that TCP does not have. In `--loading` it changes only frames of over 2 MB, whose seeds would replay differently |
+| `--loading` compares each commit with the disks | **Stricter.** As read, it took the fullest copy for whole, so two equally short ones passed. It has since been given the catalogue's count of pieces |
+| the planted `early-acknowledgement` and `reroute-stores-nothing` | The same audits must find the same breaches. Each now also has the leader trust its plan, since it would otherwise stop the bug |
+| the coordinator's rig, and the storage's test of uploads | **Stricter.** The rig reports what it puts on the disks, and nothing else is credited |
+| `a_load_outlasts_both_its_leader_and_its_client` | **It had become looser,** since a shared helper swallowed a refusal that may pass. Any refusal fails it again |

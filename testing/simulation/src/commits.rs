@@ -9,8 +9,8 @@ use anyhow::{Context, Result};
 use bytes::Bytes;
 use futures::FutureExt;
 use phantom_catalogue::{Catalogue, Contents, Store};
-use phantom_protocol::{RunId, StoredSplit};
-use phantom_storage::Object;
+use phantom_protocol::{Snapshot, StoredSplit};
+use phantom_storage::{Object, ShardCopy};
 use serde_json::{Value, from_value};
 
 use crate::oracle::{check_spread, stock_of};
@@ -37,14 +37,11 @@ impl CommitWatch {
             return Ok(());
         }
         let stocks = world.disks.iter().map(stock_of).collect::<Result<Vec<_>>>()?;
-        for (object, shards) in committed {
-            for shard in 0..shards {
-                let pieces = |node: usize| {
-                    stocks[node].shards_of(object).iter().find(|it| it.shard == shard).map(|it| it.pieces)
-                };
-                // The fullest copy counts as whole.
-                let most = (0..stocks.len()).filter_map(pieces).max();
-                let holders = (0..stocks.len()).filter(|&node| most.is_some() && pieces(node) == most);
+        for (object, by_shard) in committed {
+            for (shard, pieces) in (0..).zip(by_shard) {
+                let is_whole =
+                    |&node: &usize| stocks[node].shards_of(object).contains(&ShardCopy { shard, pieces });
+                let holders = (0..stocks.len()).filter(is_whole);
                 check_spread(world, object.blob(shard, 0), holders, None).context("at its commit")?;
             }
             world.tally.add(&format!("commits compared with the disks: {:?}", object.kind), 1);
@@ -53,8 +50,8 @@ impl CommitWatch {
     }
 }
 
-/// What the snapshots, jobs and passes of a catalogue name, each with its number of shards.
-fn objects_in(contents: &Contents) -> Result<BTreeMap<Object, u32>> {
+/// What the snapshots, jobs and passes of a catalogue name, each with its pieces by shard. No job may be of `rows`, whose shards have several.
+fn objects_in(contents: &Contents) -> Result<BTreeMap<Object, Vec<u32>>> {
     let table = |name: &str| -> serde_json::Result<Vec<Value>> {
         let rows = contents.iter().filter(|(key, _)| key.split('/').next() == Some(name));
         rows.map(|(_, row)| serde_json::from_slice(row)).collect()
@@ -62,12 +59,11 @@ fn objects_in(contents: &Contents) -> Result<BTreeMap<Object, u32>> {
     let mut objects = BTreeMap::new();
     let mut shards_of = BTreeMap::new();
     for snapshot in table("snapshot")? {
-        let id: RunId = from_value(snapshot["shape"]["id"].clone())?;
-        let shards = snapshot["shape"]["shards"].as_array().context("a snapshot has shards")?.len() as u32;
+        let shape: Snapshot = from_value(snapshot["shape"].clone())?;
         let splits: Option<Vec<StoredSplit>> = from_value(snapshot["splits"].clone())?;
-        objects.extend([(id.ids(), shards), (id.body(), shards)]);
-        objects.extend(splits.iter().flatten().map(|split| (split.object(), 1)));
-        shards_of.insert(id, shards);
+        objects.extend(shape.objects());
+        objects.extend(splits.iter().flatten().map(|split| (split.object(), vec![split.pieces])));
+        shards_of.insert(shape.id, shape.shards.len());
     }
     let checkpoints = table("checkpoint")?;
     let mut passes = table("pass")?;
@@ -77,7 +73,7 @@ fn objects_in(contents: &Contents) -> Result<BTreeMap<Object, u32>> {
     for record in table("job")?.iter().chain(&passes) {
         for object in objects_within(record) {
             let shards = shards_of.get(&from_value(record["snapshot"].clone())?);
-            objects.insert(object, *shards.with_context(|| format!("{object} is of no snapshot"))?);
+            objects.insert(object, vec![1; *shards.with_context(|| format!("{object} is of no snapshot"))?]);
         }
     }
     Ok(objects)

@@ -68,7 +68,7 @@ fn a_load_outlasts_both_its_leader_and_its_client() {
         let mut rig = Rig::awaiting(&request);
         rig.hand_over();
         assert_eq!(rig.job(1).state, JobState::Queued);
-        rig.resume_loads_for(310);
+        rig.resume_loads_for(310).unwrap();
         assert_eq!(rig.job(1).state, JobState::Running);
         assert!(matches!(rig.cluster.load_status(&request), Ok(Some(api::Load::Done { .. }))));
     }
@@ -86,16 +86,17 @@ fn a_users_load_is_asked_for_again_as_that_users_so_that_its_paths_are_checked()
 }
 
 impl Rig {
-    /// Lets so many seconds pass, in which the leader asks for loads as `resume_loads` does.
-    fn resume_loads_for(&mut self, seconds: u32) {
+    /// Lets so many seconds pass, in which the leader asks for loads as `resume_loads` does. It stops at the first refusal.
+    fn resume_loads_for(&mut self, seconds: u32) -> api::Result<()> {
         for _ in 0..seconds {
             for request in self.cluster.abandoned_loads() {
-                if let Err(refusal) = self.ask_for_load(&request) {
-                    self.act(|cluster| cluster.note_refused_load(&request, &refusal));
-                }
+                self.ask_for_load(&request).inspect_err(|refusal| {
+                    self.act(|cluster| cluster.note_refused_load(&request, refusal))
+                })?;
             }
             self.wait(1);
         }
+        Ok(())
     }
 
     fn has_snapshot(&self, name: &str) -> bool {
@@ -109,9 +110,8 @@ fn a_leader_does_not_go_on_unasked_with_files_that_have_changed() {
     let mut rig = Rig::awaiting(&request);
     std::fs::write(file.path(), "src,dst\n1,2\n2,3\n").unwrap();
     rig.hand_over();
-    rig.resume_loads_for(70);
-    assert!(!rig.has_snapshot("h"));
-    assert!(rig.job(1).error.unwrap().contains("its files have changed"));
+    assert!(rig.resume_loads_for(70).unwrap_err().message.contains("its files have changed"));
+    assert_eq!((rig.has_snapshot("h"), listed(&rig), rig.job(1).state), (false, 0, JobState::Failed));
 }
 
 /// Each way in which an operator has a cluster go on from a catalogue that may lack the end of a load.
@@ -138,7 +138,7 @@ fn a_catalogue_that_has_gone_back_loads_nothing_unasked() {
         rig.wait(1);
         // The next leader knows it too.
         rig.hand_over();
-        rig.resume_loads_for(310);
+        rig.resume_loads_for(310).unwrap();
         assert_eq!((rig.has_snapshot("h"), listed(&rig), rig.job(1).state), (false, 0, JobState::Failed));
     }
 }
@@ -177,6 +177,6 @@ fn a_batch_for_an_interrupted_load_is_put_off_and_not_refused() {
     };
     assert_eq!(submit(&mut rig, None).unwrap_err().kind, api::ErrorKind::Unavailable);
     assert_eq!(submit(&mut rig, Some("ann")).unwrap_err().kind, api::ErrorKind::NotFound);
-    rig.resume_loads_for(70);
+    rig.resume_loads_for(70).unwrap();
     assert!(submit(&mut rig, None).is_ok());
 }

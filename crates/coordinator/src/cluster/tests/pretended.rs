@@ -106,12 +106,20 @@ impl Rig {
     pub(super) fn finish_load(&mut self, run: RunId, load: &Load) -> Report {
         self.store(run.ids(), 0b11, &load.routes);
         self.store(run.body(), 0b11, &load.routes);
+        if !load.source.edge_fields().is_empty() {
+            self.store(run.rows(), 0b1, &load.routes);
+        }
         let census = self.realistic_census(&load.peers).unwrap_or_else(census);
         Report::Run(run, Event::Loaded(Some(census), self.summary(load)))
     }
 
     pub(super) fn summary(&self, load: &Load) -> Option<Summary> {
-        let shard = ShardSummary { vertices: 1, pieces: 4, ..Default::default() };
+        let shard = ShardSummary {
+            vertices: 1,
+            pieces: 4,
+            row_pieces: (!load.source.edge_fields().is_empty()).into(),
+            ..Default::default()
+        };
         let shards = vec![shard; load.peers.ranks.len()];
         let summary = Summary {
             shards,
