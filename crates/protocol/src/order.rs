@@ -166,7 +166,7 @@ pub struct Load {
     /// Those of its splits that are [stored](crate::StoredSplit) already, ascending.
     pub stored_splits: Vec<crate::HeldSplit>,
     /// Of the stored splits and the inherited segments.
-    pub copies: EarlierCopies,
+    pub copies: Box<EarlierCopies>,
 }
 
 /// What was stored before an attempt at a load, and one member must make sure of before it reports the load done.

@@ -144,7 +144,7 @@ impl Cluster {
             let source = load.source.share(&splits);
             let mirroring = load.mirroring;
             let stored_splits = splits.iter().filter_map(|split| held.get(split).cloned()).collect();
-            let copies = copies[&nodes_by_rank[peers.rank]].clone();
+            let copies = Box::new(copies[&nodes_by_rank[peers.rank]].clone());
             Order::Load(
                 run,
                 protocol::Load {
