@@ -11,10 +11,14 @@ A decimal is stored as floats and digits, whatever its scale. But it is added in
 | 18, as for decimals of unknown precision | Not built. `sum(a) * sum(b)` would have 36 places, and overflow at 100 |
 | Found by the readers, and fixed at the commit | Not built. Jobs are admitted and begun before that, and `--like` and resumed loads do not read every row |
 | Plan again when a value does not fit | Not built. A new leader must find the same plan from the files alone |
-| **The most that the survey saw, and at least 6 if it did not see all** | Chosen. A later value with more fails the load and names the `--type`, as one that is no integer does |
+| The most that the survey saw, at least 6 if it did not see all, and a later value with more fails the load | Built. It refused files that had loaded, even for a column that was not kept |
+| **The most that the survey saw, or 9 if it did not see all** | Chosen. A later value with more is kept whole, and fails only the jobs that add it |
 
 Not every number with a point should be a decimal. R and Excel print floats with 15 digits, so `sum(x * x)` would have over 30 places, and Python's 17 digits would each keep a string.
 So a column with over 9 places stays floats, unless a float would round one of its values. The rule goes by value and not by spelling, since Spark writes ten million as `1.0E7`.
+
+At first such a decimal behaved as a declared one. An independent test found that it then lost its cents beside a 32-bit float, and that products of a few overflowed. So it now gives way to doubles in both cases,
+for the whole expression, since the ends of an edge evaluate their parts apart. Products are judged by the number of their factors and not by their places, so that a job has one type on an extract and on the whole file.
 
 Such a column has `places` and no precision, so downloads and `edges` still give it as doubles. Only what jobs compute from it has changed its type.
 
@@ -48,5 +52,18 @@ Nanoseconds in a loop over these functions alone, at `opt-level = 3`. Each is th
 | finishing a deviation | 4.1 | 410 |
 
 A first version, which moved the bins at every addition, took 16 and 14 in the first two rows.
+
+These are the nodes' processor seconds on two nodes, as medians of alternating runs in builds with `opt-level = 1`, on a host with three times more work than cores. The earlier build lacks some other mends too. No release build was timed.
+
+| | before | after |
+|---|---|---|
+| the analysts' night, on `generate --model payments --fraud --edges 1e6` | 23.1 | 30.7 |
+| a load of 2e6 rows of CSV with amounts | 2.6 | 3.7 |
+| `sum` of those amounts | 0.25 | 0.61 |
+| `sum` of the same as doubles in Parquet | 0.26 | 0.50 |
+| their `stddev` | 0.18 | 0.44 |
+| their `sum` over a frame of `rows` | 0.90 | 1.25 |
+
+In a profile of the later night, 2% of the samples were in the totals' own functions, and 13% in helpers for arrays that this level does not inline.
 
 While rows are added, a vertex's tally takes 40 bytes for a sum or a mean of floats, where it took 16, and 88 for a deviation, where it took 32. A count takes 8 in place of 16.

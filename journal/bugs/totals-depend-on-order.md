@@ -15,4 +15,7 @@ Of 2,000 accounts whose payments were all of one `DECIMAL` amount, 317 had `avg(
 **Test.** `python/tests/test_amounts.py` writes one table in nine forms and expects DuckDB's answer. `totals_of_floats_have_the_same_bits_in_any_order_and_grouping` is in `crates/format`, and `amounts.rs` among the tests of `crates/tables`.
 
 **Cost.** Sums, minima and maxima of amounts in text are `DECIMAL`s. Adding floats takes longer and more memory, as the design says.
-A large text file whose samples show amounts is refused if a later value is a printed float, until `--type` settles it.
+Some totals of text that doubles held [now overflow](text-decimals-overflow.md).
+
+**Attempt to break it.** An independent test found that amounts lost cents beside a 32-bit float, that products overflowed, that a late value refused a load or a download, and that a folder's value was rounded.
+All but those two overflows are mended, and tested in the same files.

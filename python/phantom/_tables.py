@@ -110,7 +110,8 @@ def _exact_column(values: Any) -> Any:
     if isinstance(values, Iterator | KeysView | ValuesView | deque | array):
         values = list(values)
     if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
-        return pa.array(values, from_pandas=True)
+        # Beside a mask, Arrow would keep a NaN.
+        return pa.array(values.filled(float("nan")) if hasattr(values, "mask") else values, from_pandas=True)
     if not isinstance(values, list | tuple) and getattr(values, "dtype", None) != "object":
         return values
     types = set(map(type, values))

@@ -1,9 +1,11 @@
 """One table gives one answer, in whichever format it comes and in whichever order its rows are added."""
 
 import gzip
+import json
 import math
 import random
 import statistics
+import subprocess
 from collections.abc import Callable
 from decimal import Decimal
 from fractions import Fraction
@@ -21,6 +23,7 @@ import pytest
 from deltalake import write_deltalake
 
 import phantom
+from phantom._command import binary
 
 Payment = tuple[int, int, Decimal | None]
 ACCOUNTS = 200
@@ -150,10 +153,11 @@ def test_totals_of_floats_are_the_exact_ones_rounded_once(cluster: phantom.Clust
         pd.DataFrame.to_dict,
         lambda frame: frame.to_dict("list"),
         lambda frame: {name: frame[name].to_numpy() for name in frame},
+        lambda frame: {name: np.ma.array(frame[name].to_numpy(), mask=False) for name in frame},
         lambda frame: {name: list(frame[name].astype("Float32")) for name in frame},
         lambda frame: nx.from_pandas_edgelist(frame, "src", "dst", "amount", nx.DiGraph),
     ],
-    ids=["labels", "lists", "numpy", "na", "networkx"],
+    ids=["labels", "lists", "numpy", "masked", "na", "networkx"],
 )
 def test_a_missing_amount_is_null_whatever_carries_it(
     cluster: phantom.Cluster, name: str, carry: Callable[[pd.DataFrame], Any]
@@ -237,3 +241,65 @@ def test_a_used_maximum_of_32_bit_floats_meets_its_threshold(cluster: phantom.Cl
     alerts = {"name": "alerts", "algorithm": "cc", "uses": {"a": "around"}, "where": "a.worst >= 0.7"}
     batch = cluster.load(name, {"src": [0], "dst": [1]}, accounts).submit([around, alerts]).wait()
     assert rows_of(batch["alerts"]) == [(0, 0)]
+
+
+def test_amounts_in_text_are_doubles_where_they_could_not_stay_exact(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges, vertices = tmp_path / "e.csv", tmp_path / "v.parquet"
+    edges.write_text("src,dst,amount,coins\n1,0,20000001.25,8765.12345678\n")
+    pq.write_table(pa.table({"id": [1], "one": pa.array([1], pa.float32())}), vertices)
+    values = {
+        "beside": "sum(amount * other.one)",
+        "chosen": "sum(amount) FILTER (WHERE other.one > 0.5)",
+        "fourth": "avg(coins * coins * coins * coins)",
+        "over": "count(*) FILTER (WHERE amount > other.one * 20000002 - 2)",
+        "square": "sum(coins * coins)",
+    }
+    jobs = [{"name": "a", "algorithm": "aggregate", "direction": "in", "values": values}]
+    job = cluster.load(name, edges, vertices, edge_columns=["amount", "coins"]).submit(jobs).wait()["a"]
+    coins = Decimal("8765.12345678")
+    expected = (0, 20000001.25, Decimal("20000001.25"), pytest.approx(float(coins**4)), 1, coins**2)
+    assert rows_of(job)[0] == expected
+    assert isinstance(rows_of(job)[0][2], Decimal)
+
+    job.save(tmp_path / "out" / "a")
+    (tmp_path / "jobs.jsonl").write_text(json.dumps(jobs[0]))
+    source = [f"--edges={edges}", f"--vertices={vertices}", "--edge-columns=amount,coins"]
+    subprocess.check_call(
+        [binary(), "verify", tmp_path / "jobs.jsonl", "--results", tmp_path / "out", *source]
+    )
+
+
+def load_with_a_late_amount(cluster: phantom.Cluster, name: str, folder: Path, amount: str) -> phantom.Graph:
+    """No sample shows it: they are shared among the files, and come from the start of a compressed one."""
+    for number in range(600):
+        (folder / f"{number}.csv").write_text("src,dst,amount\n")
+    late = "src,dst,amount\n" + "7,8,0.25\n" * 20_000 + f"1,0,{amount}\n"
+    (folder / "late.csv.gz").write_bytes(gzip.compress(late.encode()))
+    return cluster.load(name, folder, edge_columns="amount")
+
+
+@pytest.mark.parametrize("amount", ["0.000038501", "12345678901.23456"])
+def test_an_amount_that_no_sample_showed_is_kept_and_added_exactly(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str
+) -> None:
+    graph = load_with_a_late_amount(cluster, name, tmp_path, amount)
+    assert rows_of(graph.aggregate({"total": "sum(amount)"}, direction="in"))[0] == (0, Decimal(amount))
+    kept = graph.submit([{"name": "r", "algorithm": "rows", "keep": ["amount"], "edge_where": "dst = 0"}])
+    assert kept.wait()["r"].to_arrow()["amount"].to_pylist() == [float(amount)]
+
+
+@pytest.mark.xfail(strict=True, raises=phantom.JobFailed, reason="journal/bugs/text-decimals-overflow.md")
+@pytest.mark.parametrize(
+    ("amount", "value"),
+    [
+        ("0.30000000000000004", "sum(amount)"),
+        ("8765.12345678", "sum(amount * amount) * sum(amount * amount)"),
+    ],
+    ids=["late", "product"],
+)
+def test_totals_of_text_that_no_decimal_holds_are_doubles(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str, value: str
+) -> None:
+    load_with_a_late_amount(cluster, name, tmp_path, amount).aggregate({"v": value}, direction="in").wait()

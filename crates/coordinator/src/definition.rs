@@ -50,6 +50,8 @@ impl Definition {
     pub fn check_is_same(&self, asked: &Self) -> Result<(), &'static str> {
         let has_same_files =
             self.input.as_ref().map(Fingerprint::hash) == asked.input.as_ref().map(Fingerprint::hash);
+        let has_same_readers =
+            self.input.as_ref().map(Fingerprint::readers) == asked.input.as_ref().map(Fingerprint::readers);
         match self.flags {
             None => Err("and an earlier release loaded it"),
             _ if self.flags != asked.flags || self.mirroring != asked.mirroring => Err("with other flags"),
@@ -58,6 +60,10 @@ impl Definition {
                 Err("from files that may have been replaced since, though with their sizes and times")
             }
             _ if has_same_files => Err("and another release read its files, which may have given other rows"),
+            // The hash covers the columns' types too, which other readers may have judged otherwise.
+            _ if !has_same_readers => Err(
+                "from other files, or else another release read its files and gave their columns other types",
+            ),
             _ => Err("from other files, or from files that have changed since"),
         }
     }

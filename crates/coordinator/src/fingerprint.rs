@@ -44,7 +44,7 @@ impl Fingerprint {
     }
 
     /// Earlier releases did not record this, and a generator has none.
-    fn readers(&self) -> Option<&str> {
+    pub fn readers(&self) -> Option<&str> {
         self.0.split_once('/').map(|(_, readers)| readers)
     }
 

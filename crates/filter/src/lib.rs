@@ -39,6 +39,7 @@ mod expression;
 mod fixed;
 mod formula;
 mod functions;
+mod giving_way;
 mod intervals;
 mod members;
 mod names;
@@ -108,6 +109,7 @@ impl Filter {
 
     /// [Checks](Self::check) the filter, and prepares it for tables that have these `fields`.
     pub fn bind(&self, fields: &[Field]) -> Result<Predicate, Error> {
+        let fields = &*giving_way::fields_for(&self.0, fields);
         let (test, untyped) = bind::or_untyped_as_null(&self.0, fields, |it| bind::bind(it, fields))?;
         Ok(Predicate { test, untyped })
     }

@@ -14,7 +14,6 @@ use phantom_format::jobs::{End, Measure, Measured, Number, Numbers, Purpose};
 
 use crate::Verdicts;
 use crate::bind::{Test, bind, fewest_nulls, or_untyped_as_null};
-use crate::cells;
 use crate::computed::{Computed, Type, union};
 use crate::error::Error;
 use crate::evaluate::Chunk;
@@ -25,6 +24,10 @@ use crate::operand::Operand;
 use crate::parse::parse;
 use crate::scalar::Operator;
 use crate::terms::{self, Term};
+use crate::{cells, giving_way};
+
+/// Follows the [types](Measured::types) of the terms if decimals from text give way, so that edge columns do too.
+const GIVES_WAY: u8 = u8::MAX;
 
 /// A parsed measure, which knows nothing yet of any table.
 pub struct Quantity {
@@ -180,7 +183,9 @@ impl Quantity {
                 .map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
         };
         let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end).chain(edge_fields.iter().cloned()));
-        let attempt = |untyped: &[String]| self.recorder(&fields, edge_fields, untyped);
+        let gives_way = giving_way::is_needed(&self.whole, &fields);
+        let fields = giving_way::fields_if(gives_way, &fields);
+        let attempt = |untyped: &[String]| self.recorder(&fields, edge_fields, untyped, gives_way);
         fewest_nulls(&self.whole, &fields, attempt).map(|(recorder, _)| recorder)
     }
 
@@ -190,6 +195,7 @@ impl Quantity {
         fields: &[Field],
         edge_fields: &[Field],
         untyped: &[String],
+        gives_way: bool,
     ) -> Result<Recorder, Error> {
         let whole = self.whole.with_nulls(untyped);
         let Formula { of_type, .. } = self.bind_value(&whole, fields)?;
@@ -220,6 +226,7 @@ impl Quantity {
             purpose: self.purpose,
             numbers: exact.unwrap_or_default(),
             is_cut: self.rest.is_some(),
+            gives_way,
         };
         let Combiner(rest) = self.combiner(&recorder.blank(0), edge_fields)?;
         let mut terms = Vec::from_iter(recorder.terms.iter_mut().flatten());
@@ -234,6 +241,7 @@ impl Quantity {
     /// Prepares to evaluate it from records like these.
     pub fn combiner(&self, measured: &Measured, edge_fields: &[Field]) -> Result<Combiner, Error> {
         let Some(rest) = &self.rest else { return Ok(Combiner(None)) };
+        let edge_fields = giving_way::fields_if(measured.types.last() == Some(&GIVES_WAY), edge_fields);
         let mut types = measured.types.iter().map(|&code| Type::ALL[usize::from(code)]);
         let mut terms = Vec::new();
         for end in End::BOTH {
@@ -373,6 +381,8 @@ pub struct Recorder {
     /// That of the whole expression.
     numbers: Numbers,
     is_cut: bool,
+    /// Whether decimals from text [give way](giving_way) in it.
+    gives_way: bool,
 }
 
 impl Recorder {
@@ -385,7 +395,13 @@ impl Recorder {
             _ => self.numbers.words(),
         });
         Measured {
-            types: self.terms.iter().flatten().map(|term| term.of_type as u8).collect(),
+            types: self
+                .terms
+                .iter()
+                .flatten()
+                .map(|term| term.of_type as u8)
+                .chain(self.gives_way.then_some(GIVES_WAY))
+                .collect(),
             numbers: self.numbers,
             widths,
             words: widths.map(|width| vec![0; width * vertices]),

@@ -7,11 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
 use percent_encoding::percent_decode_str;
-use phantom_format::columns::{Column, Field, Kind, Value, time};
+use phantom_format::columns::{Column, Field, Kind, Value, decimal, time};
 use phantom_store::file::File;
 use serde::{Deserialize, Serialize};
 
-use crate::text::{nulls, value};
+use crate::text::{amounts, nulls, value};
 use crate::{Error, Input, fixed_part};
 
 /// How Hive, Spark and DuckDB name the folder of the rows that have no value.
@@ -116,7 +116,13 @@ impl Folders {
     /// That value as one row of a `field`, if the file has such a folder.
     pub fn constant(&self, path: &str, field: &Field, is_chosen: bool) -> Result<Option<Column>, Error> {
         let &Field { ref name, kind, is_untyped, .. } = field;
-        let Some(text) = self.text_of(path, name) else { return Ok(None) };
+        let owner = decimal::owner(name);
+        let Some(text) = self.text_of(path, owner.unwrap_or(name)) else { return Ok(None) };
+        if let Some(owner) = owner {
+            let misfit = |reason| Error::at(path, format!("its folder's `{owner}` {reason}"));
+            let digits = amounts::digits(text.as_bytes(), owner, field.places).map_err(misfit)?;
+            return Ok(Some(Column::Text([digits].into_iter().collect())));
+        }
         let refusal =
             |why| Error::at(path, format!("its folder gives `{name}` the value {text:?}, which {why}"));
         let is_text = matches!(kind, Kind::Text | Kind::Bytes) && !is_untyped;

@@ -191,6 +191,8 @@ fn fields<'a>(
             && chosen.is_none()
             && evidence().any(|it| matches!(it, Evidence::WholeDecimal));
         if let Some(Size { places, .. }) = size {
+            // Only a type that was asked for refuses a value. Any other keeps it whole, and fails the sums that cannot hold it.
+            let places = places.filter(|_| chosen.is_some());
             digits.push(Field { places, ..Field::new(decimal::digits_name(name), Kind::Text) });
         }
         fields.push(Field {

@@ -11,8 +11,6 @@ use super::value::{LAST_DIGITS, loss, parse};
 pub const MOST_PLACES: usize = 9;
 /// The most digits that it has before its point.
 const MOST_WHOLE_DIGITS: usize = 20;
-/// A column that has only been sampled gets at least so many places, for the values that were not seen.
-const SPARE_PLACES: usize = 6;
 /// No decimal has an exponent that is further from 0.
 const LARGEST_EXPONENT: usize = 2 * USUAL_DIGITS;
 
@@ -62,10 +60,11 @@ impl Amounts {
     }
 
     /// The places of the decimals that they are, unless they are floats. If the user has `chosen` decimals, they only have to fit.
+    /// Rows that were not sampled may have as many as any amount.
     pub fn places(&self, is_chosen: bool) -> Option<usize> {
         let are_usual = self.places <= MOST_PLACES && self.whole_digits <= MOST_WHOLE_DIGITS;
         let room = USUAL_DIGITS.checked_sub(self.whole_digits).filter(|&room| self.places <= room)?;
-        let spare = if self.is_partial { SPARE_PLACES.min(room) } else { 0 };
+        let spare = if self.is_partial { MOST_PLACES.min(room) } else { 0 };
         (!self.has_vast && (are_usual || self.needs_digits || is_chosen)).then_some(self.places.max(spare))
     }
 }
@@ -111,7 +110,7 @@ fn without_exponent(text: &str) -> Option<String> {
     decimal::plain(&format!("{}{whole}.{fraction}", &mantissa[..mantissa.len() - unsigned.len()]))
 }
 
-/// What the column of a decimal's [digits](decimal) holds for `text`. If the decimal, which is called `name`, has so many `places`,
+/// What the column of a decimal's [digits](decimal) holds for `text`, which is nothing if its float spells it. If the decimal, which is called `name`, has so many `places`,
 /// it fails for a number that does not fit. Whatever is no number is left to the decimal's own column.
 #[inline]
 pub fn digits(text: &[u8], name: &str, places: Option<u8>) -> Result<Option<String>, String> {
@@ -136,6 +135,10 @@ pub fn digits(text: &[u8], name: &str, places: Option<u8>) -> Result<Option<Stri
                 wider.unwrap_or_default()
             ))
         }
-        _ => Ok(measured.and_then(|(_, plain)| decimal::digits(&plain?))),
+        _ => {
+            let is_lost =
+                |digits: &String| !digits.parse().is_ok_and(|float| decimal::spelling(float) == *digits);
+            Ok(measured.and_then(|(_, plain)| decimal::digits(&plain?)).filter(is_lost))
+        }
     }
 }

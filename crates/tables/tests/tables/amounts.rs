@@ -63,14 +63,23 @@ fn a_chosen_decimal_rounds_nothing() {
 }
 
 #[test]
-fn a_sampled_decimal_has_places_to_spare_and_refuses_what_needs_more() {
+fn a_sampled_decimal_has_places_to_spare_and_keeps_any_later_value() {
     let ending_in = |value: &str| {
         let text = format!("id,x\n{}2,{value}\n", "1,0.25\n".repeat(20_000));
         let files = Files::new(&[("e", b"src,dst\n"), ("v/late.gz", &gzip(&text))]);
         (0..600).for_each(|number| std::fs::write(files.path(&format!("v/{number}.csv")), "").unwrap());
         files
     };
-    let (places, values) = read(&ending_in("0.125").input());
-    assert_eq!((places, &*values[20_000]), (Some(6), "0.125"));
-    assert_refused(&ending_in("0.30000000000000004").input(), "--type x=float");
+    for late in ["0.000038501", "0.30000000000000004", "12345678901.23456", "inf"] {
+        let (places, values) = read(&ending_in(late).input());
+        assert_eq!((places, &*values[20_000]), (Some(9), late));
+    }
+    assert_refused(&told(ending_in("0.30000000000000004").input(), "--type=x=decimal"), "--type x=float");
+}
+
+#[test]
+fn a_decimal_in_a_folders_name_loses_no_digit() {
+    let files = Files::new(&[("e", b"src,dst\n"), ("v/x=1234567890123456.25/a.csv", b"id\n1\n")]);
+    assert_eq!(read(&told(files.input(), "--type=x=decimal")).1, ["1234567890123456.25"]);
+    assert_refused(&told(files.input(), "--type=x=decimal(38,1)"), "decimal(38,2)");
 }

@@ -5,6 +5,7 @@
 
 mod arithmetic;
 mod calls;
+mod giving_way;
 mod parse;
 mod times;
 mod tokens;

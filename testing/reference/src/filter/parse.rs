@@ -43,8 +43,20 @@ pub(super) fn parse_tokens<'g>(
     tokens: Vec<Token>,
     scope: Scope,
 ) -> Result<Expression<'g>> {
+    let exact = parse_as(graph, used, tokens.clone(), scope, false)?;
+    if exact.gives_way() { parse_as(graph, used, tokens, scope, true) } else { Ok(exact) }
+}
+
+/// Decimals from text are doubles if it `gives_way`.
+pub(super) fn parse_as<'g>(
+    graph: &'g Graph,
+    used: &'g Used,
+    tokens: Vec<Token>,
+    scope: Scope,
+    gives_way: bool,
+) -> Result<Expression<'g>> {
     let tokens = tokens.into_iter().peekable();
-    let mut parser = Parser { graph, used, scope, tokens, depth: 0 };
+    let mut parser = Parser { graph, used, scope, tokens, depth: 0, gives_way };
     let expression = parser.disjunction()?;
     match parser.tokens.next() {
         Some(token) => bail!("unexpected {token:?}"),
@@ -60,6 +72,7 @@ struct Parser<'g> {
     scope: Scope,
     tokens: Tokens,
     depth: usize,
+    gives_way: bool,
 }
 
 impl<'g> Parser<'g> {
@@ -268,7 +281,7 @@ impl<'g> Parser<'g> {
             _ if reads_row && ["src", "dst"].contains(&name) => {
                 Ok(Expression::End(self.graph, usize::from(name == "dst")))
             }
-            _ if reads_row && let Some(column) = stored(&self.graph.edge_columns, name) => {
+            _ if reads_row && let Some(column) = stored(&self.graph.edge_columns, name, self.gives_way) => {
                 Ok(Expression::OfRow(Box::new(column)))
             }
             _ => bail!("there is no edge column {name:?}"),
@@ -276,7 +289,7 @@ impl<'g> Parser<'g> {
     }
 
     fn vertex_column(&self, name: &str) -> Result<Expression<'g>> {
-        let property = stored(&self.graph.columns, name);
+        let property = stored(&self.graph.columns, name, self.gives_way);
         match property.or(self.used.0.get(name).map(|values| Expression::Used(values))) {
             Some(column) => Ok(column),
             None if name == "id" => Ok(Expression::Id(self.graph)),
@@ -326,9 +339,13 @@ fn followed_by<'g>(all: Expression<'g>, operator: char, next: Expression<'g>) ->
     Expression::Arithmetic(first, rest)
 }
 
-fn stored<'g>(columns: &'g BTreeMap<String, Property>, name: &str) -> Option<Expression<'g>> {
+fn stored<'g>(
+    columns: &'g BTreeMap<String, Property>,
+    name: &str,
+    gives_way: bool,
+) -> Option<Expression<'g>> {
     let digits = columns.get(&phantom_format::columns::decimal::digits_name(name));
-    columns.get(name).map(|values| match digits {
+    columns.get(name).map(|values| match digits.filter(|_| !(gives_way && values.is_from_text)) {
         Some(digits) => Expression::Decimal(values, digits),
         None => Expression::Property(values),
     })

@@ -52,7 +52,8 @@ impl Outline {
 
     fn cut<'g>(graph: &'g Graph, used: &'g Used, text: &str, scope: Scope) -> Result<(Self, Vec<Call<'g>>)> {
         let tokens = tokens::split(text)?;
-        let parse = |tokens: &[Token]| parse::parse_tokens(graph, used, tokens.to_vec(), scope);
+        let parse =
+            |tokens: &[Token], gives_way| parse::parse_as(graph, used, tokens.to_vec(), scope, gives_way);
         let mut unread = &tokens[..];
         let mut outline = Vec::new();
         let mut calls = Vec::new();
@@ -62,18 +63,26 @@ impl Outline {
                 outline.push(token.clone());
                 continue;
             };
+            let one = tokens::split("1")?;
             let argument = match parenthesised(&mut unread)? {
-                [star] if function == "count" && is(star, "*") => parse(&tokens::split("1")?)?,
-                argument if function == "sum" => parse(argument)?.summed(),
-                argument => parse(argument)?,
+                [star] if function == "count" && is(star, "*") => &one,
+                argument => argument,
             };
             let mut filter = None;
             if unread.first().is_some_and(|next| is(next, "filter")) {
                 unread = &unread[1..];
                 let inside = parenthesised(&mut unread)?;
                 ensure!(inside.first().is_some_and(|first| is(first, "where")), "FILTER needs WHERE");
-                filter = Some(parse(&inside[1..])?);
+                filter = Some(&inside[1..]);
             }
+            // The two count as one expression.
+            let gives_way = filter
+                .into_iter()
+                .chain([argument])
+                .any(|it| parse(it, false).is_ok_and(|it| it.gives_way()));
+            let filter = filter.map(|tokens| parse(tokens, gives_way)).transpose()?;
+            let argument = parse(argument, gives_way)?;
+            let argument = if function == "sum" { argument.summed() } else { argument };
             let mut frame = None;
             if let [over, Token::Word(name) | Token::Quoted(name), rest @ ..] = unread
                 && is(over, "over")
