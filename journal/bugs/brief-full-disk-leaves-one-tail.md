@@ -6,7 +6,7 @@
 
 **Cause.** A keeper that had failed was not tried for 60 s while any other was sound.
 
-**Fix.** It is tried for each write that would otherwise be on one machine or in one rack. A write that it fails again is still confirmed without it, so that `rm` can free its disk.
+**Fix.** It is tried for each write that would otherwise be on one machine or in one rack. A write that it fails again is still carried out, so that `rm` can free its disk, but [waits to be confirmed](full-rack-keeps-no-catalogue.md).
 
 **Test.** `the_second_of_two_machines_is_tried_again_for_each_write_after_it_has_failed`.
 

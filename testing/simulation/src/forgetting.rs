@@ -18,7 +18,7 @@ use crate::client::Client;
 use crate::embedded::{NEIGHBOUR, with_embedded_store};
 use crate::history::{begin_to_submit, go_back, names_of_jobs, submit, with_a_result};
 use crate::store::Backend;
-use crate::world::{FAILURE_TIMEOUT, Role};
+use crate::world::{FAILURE_TIMEOUT, Role, Site};
 
 /// Flips a bit in the only tail that is apart from the embedded store. After 30 s a batch is taken, and the store's machine is
 /// lost. Returns the jobs that are there in the end.
@@ -210,6 +210,54 @@ pub fn removal_is_confirmed_without_a_tail(seed: u64) -> Result<bool> {
     let left = lose_the_host(&mut client)?;
     ensure!(left == ["large"], "{left:?} are left");
     Ok(is_confirmed)
+}
+
+/// The embedded store's rack has the first three machines, and the other has the rest.
+const STORES_RACK: usize = 3;
+
+fn with_two_racks(seed: u64, machines: usize) -> Result<Client> {
+    let mut client = with_embedded_store(seed, machines)?;
+    let world = &mut client.world;
+    world.sites = Vec::from_iter((0..machines).map(|machine| Site::Rack((machine >= STORES_RACK).into())));
+    for host in 0..=world.coordinators().start {
+        world.kill(host);
+        world.start(host);
+    }
+    set_fault(&client, 0..machines, Some(Fault::NearlyFull(1 << 30)));
+    client.wait(4 * FAILURE_TIMEOUT)?;
+    Ok(client)
+}
+
+/// Submits a large batch and a small one and removes a job, while the other rack's disks are full. The embedded store's rack is
+/// then lost. Returns the jobs that are there in the end.
+pub fn other_rack_is_full(seed: u64) -> Result<Vec<String>> {
+    let machines = STORES_RACK + 1 + seed as usize % 2;
+    let mut client = with_two_racks(seed, machines)?;
+    set_fault(&client, STORES_RACK..machines, Some(Fault::VisiblyFull));
+    for (name, bytes) in [("large", 500_000), ("small", 0)] {
+        let batch = padded_batch(&mut client, name, bytes)?;
+        let is_confirmed = client.submit_unless_full(&batch)?;
+        ensure!(is_confirmed || bytes > 0, "a batch is refused that the reserve has room for");
+    }
+    client.call(|service| async move { service.remove_job(JobId(1)).await })?.ok();
+    set_fault(&client, STORES_RACK..machines, Some(Fault::NearlyFull(1 << 30)));
+    let world = &mut client.world;
+    go_back(world, Memory::default());
+    (0..STORES_RACK).chain([world.coordinators().start + 1]).for_each(|host| world.kill(host));
+    world.operator.set_on_duty(true);
+    names_of_jobs(&mut client)
+}
+
+/// Returns whether a large batch is confirmed while one machine of the other rack has room, or while none has a disk that works.
+pub fn batch_is_confirmed_beside_an_ailing_rack(seed: u64) -> Result<bool> {
+    let machines = STORES_RACK + 3;
+    let mut client = with_two_racks(seed, machines)?;
+    let roomy = STORES_RACK + seed as usize % 4;
+    let fault = if roomy < machines { Fault::VisiblyFull } else { Fault::Full };
+    set_fault(&client, (STORES_RACK..machines).filter(|&node| node != roomy), Some(fault));
+    client.wait(FAILURE_TIMEOUT)?;
+    let batch = padded_batch(&mut client, "large", 500_000)?;
+    client.submit_unless_full(&batch)
 }
 
 /// Has the store forget a batch that only two machines of seven saw. They return when the others have taken another, perhaps with

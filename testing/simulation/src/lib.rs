@@ -68,10 +68,11 @@ pub use embedded::embedded_store_storm;
 pub use faltering::{faltering_rack, faltering_rack_is_repaired_at_once};
 pub use folders::{node_is_ready_on_another_folder, partners_are_drained_on_other_folders};
 pub use forgetting::{
-    batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve, members_of_the_store_diverge,
-    new_leader_confirms_a_batch_without_a_tail, new_leader_removes_on_full_disks,
-    removal_is_confirmed_without_a_tail, removals_outgrow_the_reserve, replaced_coordinator_answers,
-    rerun_is_confirmed_without_a_tail, store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
+    batch_is_confirmed_beside_an_ailing_rack, batch_is_confirmed_without_a_tail, batches_outgrow_the_reserve,
+    members_of_the_store_diverge, new_leader_confirms_a_batch_without_a_tail,
+    new_leader_removes_on_full_disks, other_rack_is_full, removal_is_confirmed_without_a_tail,
+    removals_outgrow_the_reserve, replaced_coordinator_answers, rerun_is_confirmed_without_a_tail,
+    store_forgets_while_disks_are_full, store_is_emptied, tail_rots,
     witnesses_of_an_unanswered_batch_return_late,
 };
 pub use greetings::nodes_return_before_the_store;

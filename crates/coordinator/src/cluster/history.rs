@@ -36,7 +36,8 @@ pub enum Access {
 pub fn no_room_in_tails() -> Error {
     ErrorKind::Unavailable.because(
         "the nodes' disks are too full to keep a copy of the catalogue, so no new work is confirmed; remove old jobs or \
-         snapshots with `phantom rm`, or have the operator free a disk or add a machine",
+         snapshots with `phantom rm`, or have the operator free a disk or add a machine, outside the coordinator's rack if \
+         there are racks",
     )
 }
 

@@ -20,7 +20,7 @@ use phantom_api::Process;
 use phantom_catalogue::{Base, BasePart, Stretch, Tail};
 use phantom_protocol::RunId;
 
-use self::room::Holding;
+use self::room::{Exposure, Holding, Place};
 use crate::ids::SessionId;
 use crate::tables::records::Voter;
 
@@ -68,9 +68,10 @@ pub struct Keepers {
     /// What each node has said of its tail, keeper or not.
     holdings: BTreeMap<SessionId, Holding>,
     /// For each machine, the latest stamp whose write a keeper there has had together with a base.
-    recoverable: BTreeMap<String, Option<RunId>>,
+    recoverable: BTreeMap<Place, Option<RunId>>,
     /// The same, with or without a base.
-    taken: BTreeMap<String, Option<RunId>>,
+    taken: BTreeMap<Place, Option<RunId>>,
+    exposure: Exposure,
 }
 
 /// How many steps of the tail, and the latest stamp whose write is among them.
@@ -224,7 +225,11 @@ impl Keeper {
             Standing::Excused => self.is_midway,
             Standing::Failed => false,
         };
-        is_behind && self.unanswered.iter().map(|(_, bytes)| bytes).sum::<usize>() < PART_BYTES
+        is_behind && self.unanswered_bytes() < PART_BYTES
+    }
+
+    fn unanswered_bytes(&self) -> usize {
+        self.unanswered.iter().map(|(_, bytes)| bytes).sum()
     }
 }
 
@@ -280,7 +285,8 @@ impl Keepers {
     fn appoint<'a>(&mut self, candidates: impl Iterator<Item = Candidate<'a>> + Clone, now: Duration) {
         for needs_new_rack in [true, false] {
             for (session, process) in candidates.clone() {
-                let may_need_more = self.has_place() || (needs_new_rack && self.is_in_one_rack());
+                let may_need_more =
+                    self.has_place() || self.lacks_room_apart() || (needs_new_rack && self.is_in_one_rack());
                 if !may_need_more {
                     break;
                 }
@@ -337,7 +343,7 @@ impl Keepers {
     /// Takes a keeper's word that one more part `is_kept`, or else that its disk has failed it.
     pub fn hear(&mut self, session: SessionId, is_kept: bool, now: Duration) {
         let Some(mut keeper) = self.keepers.remove(&session) else { return };
-        if let Some((progress, _)) = keeper.unanswered.pop_front()
+        if let Some((progress, bytes)) = keeper.unanswered.pop_front()
             && keeper.standing != Standing::Failed
         {
             keeper.since = now;
@@ -352,12 +358,13 @@ impl Keepers {
                 }
                 self.note_kept(session, &keeper);
             } else {
+                self.note_failure(session, bytes + keeper.unanswered_bytes());
                 keeper.standing = Standing::Failed;
                 keeper.failed_at = self.stamp;
                 keeper.base = None;
             }
             if is_kept && keeper.unanswered.is_empty() && !keeper.is_midway {
-                if self.needs(&keeper.machine, &keeper.rack) {
+                if self.needs(&keeper.machine, &keeper.rack) || self.is_irreplaceable(&keeper) {
                     keeper.standing = Standing::Active;
                 } else if keeper.base.is_none() {
                     return;
@@ -414,10 +421,12 @@ impl Keepers {
         self.active().zip(self.active().skip(1)).all(|(one, next)| one.rack == next.rack)
     }
 
-    /// A second rack gets a keeper even if there is no place.
+    /// A second rack gets a keeper even if there is no place, and more while writes wait for room there.
     fn needs(&self, machine: &str, rack: &Option<String>) -> bool {
         let adds_a_rack = self.is_in_one_rack() && self.active().all(|keeper| keeper.rack != *rack);
-        (self.has_place() || adds_a_rack) && self.active().all(|keeper| keeper.machine != machine)
+        let may_add_room = self.lacks_room_apart() && self.exposure.spares(machine, rack);
+        (self.has_place() || adds_a_rack || may_add_room)
+            && self.active().all(|keeper| keeper.machine != machine)
     }
 }
 

@@ -186,10 +186,10 @@ impl History {
         voters.find(|voter| voter.machine == place.machine).or(Some(place))
     }
 
-    /// The host's machine, unless the cluster has come down to that one.
-    pub fn machine_to_outlast(&self) -> Option<&str> {
-        let machine = self.host()?.machine.as_str();
-        self.quorum.sets().last()?.iter().any(|voter| voter.machine != machine).then_some(machine)
+    /// The host, unless the cluster has come down to its machine.
+    pub fn host_to_outlast(&self) -> Option<&Voter> {
+        let host = self.host()?;
+        self.quorum.sets().last()?.iter().any(|voter| voter.machine != host.machine).then_some(host)
     }
 
     /// Whether this node may not leave yet. Once a list of voters without it is acknowledged, other keepers have taken its place too.

@@ -72,19 +72,9 @@ impl Release {
         self.room.unwrap_or(u64::MAX)
     }
 
-    /// Whether a keeper has said, on taking this stamp's write, that it has room for so many `bytes`.
-    pub fn has_room_after(&self, stamp: Option<RunId>, bytes: u64, history: &History) -> bool {
-        self.keepers.has_room_after(stamp, bytes, history.machine_to_outlast())
-    }
-
-    /// Whether this stamp's write could be given back.
-    pub fn is_recoverable(&self, stamp: Option<RunId>, history: &History) -> bool {
-        stamp.is_none() || self.keepers.is_recoverable(stamp, history.machine_to_outlast())
-    }
-
-    /// Whether it is in some tail that would outlast the store. On full disks a new leader cannot tell whether that has a base.
-    pub fn is_kept(&self, stamp: Option<RunId>, history: &History) -> bool {
-        stamp.is_none() || self.keepers.is_kept(stamp, history.machine_to_outlast())
+    /// For what they have kept, and can still take.
+    pub fn keepers(&self) -> &Keepers {
+        &self.keepers
     }
 
     /// Replaces the keepers that are gone or silent from the `candidates`, and returns the next of what each lacks.
@@ -96,14 +86,13 @@ impl Release {
         candidates: impl Iterator<Item = Candidate<'a>> + Clone,
         now: Duration,
     ) -> Vec<(SessionId, Part)> {
+        self.keepers.outlast(history.host_to_outlast(), candidates.clone());
         self.keepers.review(now, is_up, candidates.clone());
-        if self.room() == 0 || !self.is_recoverable(history.acknowledged(), history) {
+        if self.room() == 0 || !self.keepers.is_recoverable(history.acknowledged()) {
             self.keepers.hurry_a_base(now);
         }
         let supplies = self.keepers.supply(tail, history.is_sound(), now);
-        let excluded = history.machine_to_outlast();
-        let apart = candidates.filter(|(_, process)| Some(process.machine.as_str()) != excluded);
-        self.room = self.keepers.room(tail, apart);
+        self.room = self.keepers.room(tail, candidates);
         supplies
     }
 

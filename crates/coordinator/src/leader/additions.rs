@@ -18,8 +18,7 @@ impl Leadership {
         if bytes > SMALL_BYTES || self.check_recoverable(acknowledged).is_err() {
             // A write that no keeper takes is in the way of all later ones. A bare stamp has them try, and measure their room.
             let (_, stamp) = self.add_at_once(bytes, stamped(|_| Ok(()))).await?;
-            let state = self.state.lock();
-            if !state.release.has_room_after(stamp, bytes, state.cluster.history()) {
+            if !self.state.lock().release.keepers().has_room_after(stamp, bytes) {
                 return Err(no_room_in_tails());
             }
         }
@@ -65,8 +64,7 @@ impl Leadership {
     }
 
     fn check_recoverable(&self, stamp: Option<RunId>) -> Result<()> {
-        let state = self.state.lock();
-        let is_recoverable = state.release.is_recoverable(stamp, state.cluster.history());
+        let is_recoverable = self.state.lock().release.keepers().is_recoverable(stamp);
         if is_recoverable { Ok(()) } else { Err(no_room_in_tails()) }
     }
 }

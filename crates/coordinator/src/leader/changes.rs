@@ -28,7 +28,8 @@ impl Leadership {
             if Instant::now() >= deadline {
                 return Err(ErrorKind::Unavailable.because(
                     "this has been carried out, but the nodes' disks are too full to keep a copy of the catalogue, so it is not \
-                     confirmed; remove something larger with `phantom rm`, or have the operator free a disk or add a machine",
+                     confirmed; remove something larger with `phantom rm`, or have the operator free a disk or add a machine, \
+                     outside the coordinator's rack if there are racks",
                 ));
             }
             sleep(TICK / 10).await;
@@ -44,7 +45,6 @@ impl Leadership {
     }
 
     fn is_kept(&self, stamp: Option<RunId>) -> bool {
-        let state = self.state.lock();
-        state.release.is_kept(stamp, state.cluster.history())
+        self.state.lock().release.keepers().is_kept(stamp)
     }
 }

@@ -63,6 +63,16 @@ fn a_removal_that_no_keeper_has_is_carried_out_but_not_confirmed() {
 }
 
 #[test]
+fn what_is_confirmed_while_the_other_rack_is_full_outlasts_the_stores_rack() {
+    check(phantom_simulation::other_rack_is_full, ["small"]);
+}
+
+#[test]
+fn writes_wait_for_no_rack_that_has_room_on_one_machine_or_whose_disks_fail() {
+    check(phantom_simulation::batch_is_confirmed_beside_an_ailing_rack, true);
+}
+
+#[test]
 fn a_write_that_was_never_acknowledged_stops_no_coordinator() {
     check(witnesses_of_an_unanswered_batch_return_late, ["job", "later"]);
 }

@@ -2,7 +2,7 @@
 //!
 //! Removals must work on full disks, so their stamps go out even if no keeper has their writes, though they are confirmed only once one has.
 //! New work is taken only while some node has room for it, and confirmed only once a keeper has it together with a base. With the embedded store, that
-//! node must be apart from the store's machine.
+//! node must be apart from the store's machine, and from its rack while a disk works in another.
 //!
 //! A new keeper is sent only the writes that it lacks, and a base.
 
@@ -15,7 +15,7 @@ use phantom_protocol::RunId;
 use super::{Candidate, Keeper, Keepers, Standing};
 use crate::history::sequel::written;
 use crate::ids::SessionId;
-use crate::tables::records::RootRecord;
+use crate::tables::records::{RootRecord, Voter};
 
 /// A node is cramped unless it has this much room beside the leader's whole tail.
 const ELBOW_ROOM: u64 = 1 << 20;
@@ -23,6 +23,22 @@ const ELBOW_ROOM: u64 = 1 << 20;
 const AMPLE_ROOM: u64 = 64 << 20;
 /// While new work waits for a keeper with a base, one of them is sent a base this often.
 const URGENT_BASE_RETRY: Duration = Duration::from_secs(10);
+
+/// A machine, and its rack.
+pub(super) type Place = (String, Option<String>);
+
+/// What may be lost together with the store, so that no tail there counts.
+#[derive(Default)]
+pub(super) struct Exposure {
+    machine: Option<String>,
+    rack: Option<String>,
+}
+
+impl Exposure {
+    pub(super) fn spares(&self, machine: &str, rack: &Option<String>) -> bool {
+        self.machine.as_deref() != Some(machine) && (self.rack.is_none() || self.rack != *rack)
+    }
+}
 
 #[derive(Default)]
 pub(super) struct Holding {
@@ -32,6 +48,8 @@ pub(super) struct Holding {
     stamp: Option<RunId>,
     /// How many of this leader's steps it has kept since.
     steps: u64,
+    /// Whether its disk has failed the last write though it had room. Freeing room would not end a wait for it.
+    is_faulty: bool,
 }
 
 impl Holding {
@@ -74,25 +92,52 @@ impl Keepers {
     pub(super) fn note_kept(&mut self, session: SessionId, keeper: &Keeper) {
         let holding = self.holdings.entry(session).or_default();
         holding.steps = holding.steps.max(keeper.kept.steps);
-        let taken = self.taken.entry(keeper.machine.clone()).or_default();
+        holding.is_faulty = false;
+        let place = (keeper.machine.clone(), keeper.rack.clone());
+        let taken = self.taken.entry(place.clone()).or_default();
         *taken = keeper.kept.stamp.max(*taken);
         if !keeper.lacks_base {
-            let latest = self.recoverable.entry(keeper.machine.clone()).or_default();
+            let latest = self.recoverable.entry(place).or_default();
             *latest = keeper.kept.stamp.max(*latest);
         }
     }
 
-    /// Whether some machine but the `excluded` has had all that it takes to give this stamp's write back.
-    pub fn is_recoverable(&self, stamp: Option<RunId>, excluded: Option<&str>) -> bool {
-        has_reached(&self.recoverable, stamp, excluded)
+    /// Notes that a keeper's disk has failed to take so many `bytes`.
+    pub(super) fn note_failure(&mut self, session: SessionId, bytes: usize) {
+        let holding = self.holdings.entry(session).or_default();
+        holding.is_faulty = holding.room.is_none_or(|room| room >= bytes as u64 + ELBOW_ROOM);
     }
 
-    /// Whether some machine but the `excluded` has had this stamp's write, and all that this leader wrote before.
-    pub fn is_kept(&self, stamp: Option<RunId>, excluded: Option<&str>) -> bool {
-        has_reached(&self.taken, stamp, excluded)
+    /// Has only those tails count that would outlast this `host` of the store, and its rack unless no candidate elsewhere has a disk that works.
+    pub fn outlast<'a>(&mut self, host: Option<&Voter>, mut candidates: impl Iterator<Item = Candidate<'a>>) {
+        let machine = host.map(|host| host.machine.clone());
+        let mut exposure = Exposure { machine, rack: host.and_then(|host| host.rack.clone()) };
+        let works = |session| self.holdings.get(&session).is_none_or(|holding| !holding.is_faulty);
+        if !candidates.any(|(session, it)| exposure.spares(&it.machine, &it.rack) && works(session)) {
+            exposure.rack = None;
+        }
+        self.exposure = exposure;
     }
 
-    /// The most bytes of new work that any of the `candidates` may be able to keep, unless there is none.
+    /// Whether a machine that would outlast the store has had all that it takes to give this stamp's write back.
+    pub fn is_recoverable(&self, stamp: Option<RunId>) -> bool {
+        self.has_reached(&self.recoverable, stamp)
+    }
+
+    /// Whether such a machine has had this stamp's write, and all that this leader wrote before. On full disks a new leader cannot
+    /// tell whether it has a base.
+    pub fn is_kept(&self, stamp: Option<RunId>) -> bool {
+        self.has_reached(&self.taken, stamp)
+    }
+
+    fn has_reached(&self, places: &BTreeMap<Place, Option<RunId>>, stamp: Option<RunId>) -> bool {
+        stamp.is_none()
+            || places
+                .iter()
+                .any(|((machine, rack), &kept)| kept >= stamp && self.exposure.spares(machine, rack))
+    }
+
+    /// The most bytes of new work that any of the `candidates` which would outlast the store may be able to keep, unless there is none.
     pub fn room<'a>(&self, tail: &Tail, candidates: impl Iterator<Item = Candidate<'a>>) -> Option<u64> {
         let room_of = |(session, _): Candidate| {
             let holding = self.holdings.get(&session);
@@ -103,16 +148,33 @@ impl Keepers {
             });
             if is_unable { 0 } else { holding.and_then(|holding| holding.room).unwrap_or(u64::MAX) }
         };
-        candidates.map(room_of).max()
+        candidates.filter(|(_, it)| self.exposure.spares(&it.machine, &it.rack)).map(room_of).max()
     }
 
-    /// Whether a keeper on some machine but the `excluded` has taken this stamp's write, and has room for so many `bytes` more.
-    pub fn has_room_after(&self, stamp: Option<RunId>, bytes: u64, excluded: Option<&str>) -> bool {
-        self.keepers.iter().any(|(&session, keeper)| {
-            keeper.kept.stamp >= stamp
-                && Some(keeper.machine.as_str()) != excluded
-                && self.can_take(session, bytes)
-        })
+    /// Whether a keeper that would outlast the store has taken this stamp's write, and has room for so many `bytes` more.
+    pub fn has_room_after(&self, stamp: Option<RunId>, bytes: u64) -> bool {
+        self.apart().any(|(session, keeper)| keeper.kept.stamp >= stamp && self.can_take(session, bytes))
+    }
+
+    /// Whether writes wait for a keeper outside the store's rack, and none there has a base and room for any write.
+    pub(super) fn lacks_room_apart(&self) -> bool {
+        let is_roomy = |(session, keeper): (SessionId, &Keeper)| {
+            keeper.standing == Standing::Active && self.can_take(session, AMPLE_ROOM)
+        };
+        self.exposure.rack.is_some() && !self.apart().any(is_roomy)
+    }
+
+    /// Whether a keeper outside that rack has what none there with ample room has yet. It could not get a base again on a full disk.
+    pub(super) fn is_irreplaceable(&self, keeper: &Keeper) -> bool {
+        self.exposure.rack.is_some()
+            && self.exposure.spares(&keeper.machine, &keeper.rack)
+            && !keeper.lacks_base
+            && !self.has_room_after(keeper.kept.stamp, AMPLE_ROOM)
+    }
+
+    fn apart(&self) -> impl Iterator<Item = (SessionId, &Keeper)> {
+        let keepers = self.keepers.iter().map(|(&session, keeper)| (session, keeper));
+        keepers.filter(|(_, keeper)| self.exposure.spares(&keeper.machine, &keeper.rack))
     }
 
     fn can_take(&self, keeper: SessionId, bytes: u64) -> bool {
@@ -137,12 +199,4 @@ impl Keepers {
             self.hurried_at = now;
         }
     }
-}
-
-fn has_reached(
-    machines: &BTreeMap<String, Option<RunId>>,
-    stamp: Option<RunId>,
-    excluded: Option<&str>,
-) -> bool {
-    machines.iter().any(|(machine, &kept)| kept >= stamp && Some(machine.as_str()) != excluded)
 }
