@@ -10,6 +10,6 @@
 
 **Test.** `nor_does_a_whole_rack` in `crates/coordinator/src/cluster/tests/lost_catalogue.rs`.
 
-**Cost.** A new cluster answers 1 s later on one host, and 9 s later across hosts. Survivors that are down, paused or cut off for longer than that are still missed.
+**Cost.** A new cluster answers 1 s later on one host, and 9 s later across hosts. Survivors that are down, paused or cut off for longer than that are [waited for only if the new nodes name one rack](late-rack-finds-a-new-cluster.md).
 
 **Attempt to break it.** None yet.

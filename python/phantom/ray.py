@@ -91,6 +91,7 @@ def start(
             actors[address] = actor.remote(dir, f"{credentials.name}-{address}", address, files, processes)
         cluster = RayCluster(f"https://{_endpoint(first, http_port)}", credentials, actors, staging)
         _await_nodes(cluster, list(actors.values()), timeout)
+        cluster.command("catalogue init")
         return cluster
     except BaseException:
         _stop(actors, credentials)

@@ -1,4 +1,4 @@
-//! `catalogue backup`, `catalogue restore` and `catalogue accept-loss`.
+//! `catalogue init`, `catalogue backup`, `catalogue restore` and `catalogue accept-loss`.
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -16,6 +16,12 @@ use crate::local::Cluster;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
+    /// Say that a cluster whose machines all name one rack is new
+    ///
+    /// A blank catalogue and blank nodes in one rack may be all that replaces a lost rack, while the others are still booting. So the
+    /// leader waits until a node of another rack has called, or for this. Run it once, by hand. If older nodes call afterwards, their
+    /// catalogue can no longer be taken back. It changes nothing in a cluster that has been used.
+    Init,
     /// Save the catalogue of a running cluster to a file
     Backup {
         /// The file to write. An earlier backup there is replaced only by a whole one that has lost nothing of it
@@ -50,11 +56,18 @@ pub struct Restore {
 impl Action {
     pub async fn run(self, target: &Target, console: &Console) -> Result<()> {
         match self {
+            Self::Init => init(target, console).await,
             Self::Backup { file } => back_up(&file, target, console).await,
             Self::Restore(restore) => restore.run(console).await,
             Self::AcceptLoss => accept_loss(target, console).await,
         }
     }
+}
+
+async fn init(target: &Target, console: &Console) -> Result<()> {
+    target.connect()?.init_catalogue().await?;
+    console.answer(&json!({}), "The cluster takes work.".to_owned());
+    Ok(())
 }
 
 async fn accept_loss(target: &Target, console: &Console) -> Result<()> {

@@ -144,6 +144,7 @@ impl Args {
         let config = phantom_coordinator::Config {
             process,
             founding_wait: phantom_coordinator::founding_wait(&address, failure_timeout),
+            is_beyond_loopback: !address.is_loopback(),
             address,
             lock: pid_file::identity(&claim),
             algorithms,

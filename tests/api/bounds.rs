@@ -247,6 +247,7 @@ fn drive_the_rest(driver: &mut Driver) -> Result<()> {
     {
         driver.ask(&format!("GET /{path}"), "")?;
     }
+    driver.ask("POST /v1/catalogue/init", "")?;
     driver.ask("POST /v1/catalogue/accept-loss", "")?;
     driver.ask("DELETE /v1/tokens/{user}", &name)?;
     driver.ask("DELETE /v1/graphs/{name}", "wide")?;

@@ -68,6 +68,10 @@ pub trait Service: Send + Sync {
     /// Forgets the nodes that an [`Absentees`] with these names means, so that no job waits for them.
     async fn give_up(&self, names: &[String]) -> Result<()>;
 
+    /// Tells a leader with a blank catalogue that the cluster is new, so that it waits for no older one's nodes. It changes nothing
+    /// in a cluster that has been used.
+    async fn init_catalogue(&self) -> Result<()>;
+
     /// Has a leader that [waits](Status::waiting) for machines go on with those that are up, although the others may know of writes
     /// that the catalogue lacks.
     async fn accept_loss(&self) -> Result<()>;

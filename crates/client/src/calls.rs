@@ -81,6 +81,11 @@ impl Client {
         )))
     }
 
+    /// Tells a leader with a blank catalogue that the cluster is new.
+    pub async fn init_catalogue(&self) -> Result<()> {
+        self.post("/v1/catalogue/init", &()).await
+    }
+
     /// Has a leader that waits for machines go on without them.
     pub async fn accept_loss(&self) -> Result<()> {
         self.post("/v1/catalogue/accept-loss", &()).await

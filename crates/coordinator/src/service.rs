@@ -265,6 +265,12 @@ impl Service for Coordinator {
             .await
     }
 
+    async fn init_catalogue(&self) -> Result<()> {
+        let leadership = self.leadership()?;
+        leadership.answer(Access::Status, Cluster::init_catalogue).await?;
+        leadership.write(stamped(|_| Ok(()))).await
+    }
+
     async fn accept_loss(&self) -> Result<()> {
         let leadership = self.leadership()?;
         let ticket = self.ticket(Subject::Administration, &());

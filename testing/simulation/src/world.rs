@@ -323,6 +323,7 @@ impl World {
             longest_absence: phantom_coordinator::LONGEST_ABSENCE,
             // Faults are timed from the start, and would be spent on a cluster that only waits.
             founding_wait: Duration::ZERO,
+            is_beyond_loopback: false,
             abandoned_term: 0,
             load_roots: Vec::new(),
             is_restless: self.shape.is_restless,

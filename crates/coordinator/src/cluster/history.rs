@@ -145,6 +145,18 @@ impl Cluster {
         self.history.seek_kept_write(hello, &self.tables.root)
     }
 
+    /// Takes the operator's word that a blank catalogue has not taken the place of a lost one, unless nodes have shown that it has.
+    pub fn init_catalogue(&mut self) -> Result<()> {
+        self.check_history()?;
+        self.check_not_lost()?;
+        if self.members.roster().up().next().is_none() {
+            return self.check(Access::Write);
+        }
+        self.tables.root.note_use(&self.cx);
+        self.review_history();
+        Ok(())
+    }
+
     /// See [`History::accept_loss`].
     pub fn accept_loss(&mut self) -> Result<()> {
         self.check_not_lost()?;

@@ -89,6 +89,7 @@ pub struct Setting {
     pub copies: usize,
     pub failure_timeout: Duration,
     pub founding_wait: Duration,
+    pub is_beyond_loopback: bool,
 }
 
 impl Setting {
@@ -101,6 +102,7 @@ impl Setting {
             copies: config.copies,
             failure_timeout: config.failure_timeout,
             founding_wait: config.founding_wait,
+            is_beyond_loopback: config.is_beyond_loopback,
         }
     }
 }
@@ -151,6 +153,8 @@ pub struct History {
     is_recovering: bool,
     /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
     is_founding: bool,
+    /// The rack of all its nodes, while it has confirmed nothing and so may have been lost with that rack.
+    lone_rack: Option<String>,
     /// Its [`HOME`] and its [`LOCK`] when this leader took over.
     last_home: Option<Bytes>,
     last_lock: Option<String>,
@@ -306,6 +310,7 @@ impl History {
             setting,
             is_shared: false,
             is_founding: false,
+            lone_rack: None,
             is_recovering: contents.contains_key(RECOVERING),
             last_home: contents.get(HOME).cloned(),
             took_over_at: cx.now(),
@@ -400,6 +405,9 @@ impl History {
         self.turnout.review(up, cx.now(), PATIENCE, self.setting.failure_timeout);
         self.is_founding = root.milestones().first_use.is_none()
             && cx.now() < self.took_over_at + self.setting.founding_wait;
+        let may_be_lost =
+            self.setting.is_beyond_loopback && root.milestones().first_use.is_none() && self.is_unproven();
+        self.lone_rack = may_be_lost.then(|| self.only_rack()).flatten();
         if let Standing::Unproven(testimonies) = &self.standing
             && are_back
             && !self.may_yet_hear_strangers(root, cx.now())

@@ -9,6 +9,7 @@ use phantom_protocol::{NodeHello, RunId, Term};
 use super::voters::Testimony;
 use super::{Evidence, History, Loss, Standing};
 use crate::tables::Root;
+use crate::tables::records::Voter;
 
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
@@ -56,7 +57,8 @@ impl History {
     pub fn check_not_lost(&self, root: &Root, lists_nothing: bool) -> Result<()> {
         let strangers = self.strangers.machines();
         let is_outnumbered = strangers > 0 && self.own_machines() < strangers.max(self.setting.copies);
-        let is_younger = self.strangers.are_older_than(root.milestones().first_use);
+        let is_younger =
+            self.strangers.are_older_than(root.milestones().first_use, self.setting.is_beyond_loopback);
         let state = match lists_nothing {
             true if is_outnumbered || is_younger => "is blank, and the nodes that call belong to another",
             false if is_younger => {
@@ -72,9 +74,18 @@ impl History {
 
     /// How many machines vote, or are up and could.
     pub(super) fn own_machines(&self) -> usize {
-        let eligible = self.turnout.eligible();
-        let voters = self.quorum.sets().iter().flat_map(|set| set.iter());
-        BTreeSet::from_iter(voters.chain(&eligible).map(|voter| &voter.machine)).len()
+        self.own(|voter| voter.machine).len()
+    }
+
+    /// The rack of those machines, if they all name the same.
+    pub(super) fn only_rack(&self) -> Option<String> {
+        let mut racks = self.own(|voter| voter.rack);
+        racks.pop_first().flatten().filter(|_| racks.is_empty())
+    }
+
+    fn own<T: Ord>(&self, label: impl Fn(Voter) -> T) -> BTreeSet<T> {
+        let voters = self.quorum.sets().iter().flat_map(|set| set.iter()).cloned();
+        voters.chain(self.turnout.eligible()).map(label).collect()
     }
 
     /// Checks that the stamp which a calling node remembers is one that the catalogue drew, and counts its word if so.
@@ -154,6 +165,7 @@ impl History {
     /// machine or its rack may have been lost with it.
     pub fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
         self.is_founding
+            || self.lone_rack.is_some()
             || (root.milestones().first_use.is_none()
                 && self.own_machines() < self.setting.copies
                 && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL)
@@ -188,6 +200,10 @@ impl History {
             _ if self.own_machines() == 0 => Some(
                 "too few machines are up: none has shown that this catalogue has not taken the place of a lost one".into(),
             ),
+            Standing::Unproven(_) if let Some(rack) = &self.lone_rack => Some(format!(
+                "the catalogue is blank, and may have been lost with the rack {rack}, since no node of another has called: start \
+                 those; if this is a new cluster that has no other rack, run `phantom catalogue init`"
+            )),
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }

@@ -76,6 +76,13 @@ pub async fn give_up(
     Ok(Json(service.give_up(&absentees.names).await?))
 }
 
+/// Tells a leader with a blank catalogue that the cluster is new. It changes nothing in one that has been used. Operator only.
+#[utoipa::path(post, path = "/v1/catalogue/init", params(Once), responses((status = OK)))]
+pub async fn init_catalogue(Once(service): Once, caller: Extension<Caller>) -> Reply<()> {
+    caller.must_be_operator()?;
+    Ok(Json(service.init_catalogue().await?))
+}
+
 /// Has a leader that waits for machines go on without them, although they may know of writes that it lacks. Operator only.
 #[utoipa::path(post, path = "/v1/catalogue/accept-loss", params(Once), responses((status = OK)))]
 pub async fn accept_loss(Once(service): Once, caller: Extension<Caller>) -> Reply<()> {

@@ -59,6 +59,7 @@ fn guarded() -> OpenApiRouter<Arc<Server>> {
         .with(routes!(cluster::drain), Bound::SMALL)
         .with(routes!(cluster::losses), Bound { request: MIB, ..catalogue(64 * MIB) })
         .with(routes!(cluster::give_up), Bound { request: MIB, ..catalogue(kept_jobs) })
+        .with(routes!(cluster::init_catalogue), Bound::SMALL)
         .with(routes!(cluster::accept_loss), Bound::SMALL)
         .with(routes!(cluster::backup), catalogue(kept_jobs))
         .with(routes!(cluster::metrics), Bound::SMALL)

@@ -277,6 +277,10 @@ impl Service for Night {
         unused()
     }
 
+    async fn init_catalogue(&self) -> Result<()> {
+        unused()
+    }
+
     async fn accept_loss(&self) -> Result<()> {
         unused()
     }

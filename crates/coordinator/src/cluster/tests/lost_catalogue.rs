@@ -105,6 +105,66 @@ fn one_machine_that_has_outlived_its_leader_is_no_stray_to_an_unused_catalogue()
     }
 }
 
+/// A blank catalogue that other hosts can reach, which two of four machines have joined with empty disks an hour ago.
+fn begun_anew_across_hosts(racks: &[usize]) -> Rig {
+    let mut rig = Rig::new(4, None);
+    rig.racks = racks.into();
+    let config = Config { seed: 2, started_at: IN_2027, is_beyond_loopback: true, ..config() };
+    rig.cut_power(Contents::new(), 1, config);
+    rig.ready.clear();
+    (0..2).for_each(|node| rig.start_with_empty_disk(node));
+    rig.wait(3600);
+    rig
+}
+
+fn adopts_the_catalogue_of(rig: &mut Rig, node: usize) -> bool {
+    for _ in 0..4 {
+        rig.call_from_cluster_of(node, Milestones::LONG_AGO);
+        rig.wait(2);
+    }
+    rig.cluster.history().is_adopted()
+}
+
+#[test]
+fn a_blank_rack_waits_for_the_others_however_late_they_boot() {
+    let mut rig = begun_anew_across_hosts(&[0, 0, 1, 1]);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("`phantom catalogue init`"));
+    assert!(rig.ready.is_empty());
+    assert!(adopts_the_catalogue_of(&mut rig, 2));
+}
+
+#[test]
+fn a_second_blank_rack_or_the_operator_makes_it_a_new_cluster() {
+    for has_second_rack in [true, false] {
+        let mut rig = begun_anew_across_hosts(&[0, 0, 1, 1]);
+        match has_second_rack {
+            true => rig.start_with_empty_disk(2),
+            false => rig.act(Cluster::init_catalogue).unwrap(),
+        }
+        rig.wait(5);
+        assert!(rig.cluster.check(Access::Write).is_ok() && rig.ready.contains(&0));
+    }
+}
+
+#[test]
+fn a_survivor_that_has_rebooted_is_a_stray_only_once_the_operator_has_called_the_cluster_new() {
+    for is_new in [false, true] {
+        let mut rig = begun_anew_across_hosts(&[]);
+        if is_new {
+            rig.act(Cluster::init_catalogue).unwrap();
+        }
+        assert_eq!(adopts_the_catalogue_of(&mut rig, 2), !is_new);
+        assert_eq!(rig.act(Cluster::init_catalogue).is_ok(), is_new);
+    }
+}
+
+#[test]
+#[should_panic = "a new cluster has been founded"]
+fn blank_machines_that_name_no_rack_wait_for_the_others_too() {
+    let rig = begun_anew_across_hosts(&[]);
+    assert!(rig.cluster.check(Access::Write).is_err(), "a new cluster has been founded");
+}
+
 #[test]
 fn half_with_a_lease_cannot_vouch_for_an_embedded_catalogue_that_they_have_given_back() {
     for was_given_back in [false, true] {

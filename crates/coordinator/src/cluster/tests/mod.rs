@@ -146,6 +146,7 @@ fn config() -> Config {
         failure_timeout,
         longest_absence: crate::LONGEST_ABSENCE,
         founding_wait: Duration::ZERO,
+        is_beyond_loopback: false,
         abandoned_term: 0,
         load_roots: Vec::new(),
         is_restless: false,

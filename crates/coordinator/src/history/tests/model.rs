@@ -232,6 +232,7 @@ impl World {
             lock: Some("lock".into()),
             address: "leader:1".into(),
             founding_wait: Duration::ZERO,
+            is_beyond_loopback: false,
             copies: 2,
             failure_timeout: FAILURE_TIMEOUT,
         };
