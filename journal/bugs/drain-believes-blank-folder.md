@@ -8,7 +8,7 @@ The real disks were then turned away as drained, with the advice to empty them (
 **Cause.** A node that was up left as soon as its listing was empty. That holds of a blank folder, of a wrong `--dir`, and of an old image that lacks the latest results. It also let a blank node go while its partner had the one copy that was left.
 
 **Fix.** A listing counts only if the folder is the node's latest (`membership/folders.rs`). When a node goes down, its record takes the stamp that its folder then has. A folder with an earlier stamp, or none, is a *stand-in*.
-If no leader saw the node go down, its folder must be as late as the last run whose results were committed. The record says so until everything has two copies, through restarts, changes of leader and `give-up`.
+If no leader saw the node go down, its folder must have the stamp of the last job or load that ended before it was missed. The record says so until everything has two copies, through restarts, changes of leader and `give-up`.
 
 Such a node, like one that is down or cannot read its disk, is drained only when everything is durable without it. If something has no copy, and 90 s have brought no other folder, it leaves as given up.
 `drain --wait` then fails and says to keep the disk, and the drain goes on when that disk is started. A disk that fails reads no longer leaves after 90 s while something has one copy, either.
@@ -28,3 +28,7 @@ A silent node that work still waits for shows as `down`, but was accepted for a 
 **Test.** `crates/coordinator/src/cluster/tests/folders.rs`, and `no_node_is_called_drained_while_its_own_disk_is_needed` in the simulation, which looks at the disks whenever `status` lists a node as drained.
 
 **Cost.** Two fields in a node's record, and a small write when a node goes down. The drain of a node whose disk was replaced fails while anything that was lost then is still listed, and from a restore until `--abandon-term`.
+A node that loses power with its leader, within milliseconds of a job's end, may lack that stamp. It is then taken for a stand-in, and is ready only once the others are up.
+
+**Attempt to break it.** An independent test found two holes, both where no leader had seen the node go down. The first attempt compared with the id of the last committed run, which is drawn when that begins, so a folder from the middle of a pass passed.
+And a node that had died with its leader was held to the commits of the next, so its own disk seemed old and stopped a start in turn. The root now has the stamp of the last end, and a leader that ends work without a node first writes the one before into its record.

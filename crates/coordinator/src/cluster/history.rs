@@ -247,6 +247,10 @@ impl Cluster {
         if !is_stamped && (is_much || (self.cx.writes_an_end() && self.history.is_sound())) {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
+        if self.cx.writes_an_end() {
+            self.members.record_unheard_folders(self.tables.root.stamps().last_end, &mut self.cx);
+            self.tables.root.note_end(&mut self.cx);
+        }
         if self.unstamped.0 != self.history.visible() {
             self.unstamped = (self.history.visible(), 0);
         }

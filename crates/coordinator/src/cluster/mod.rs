@@ -200,9 +200,6 @@ impl Cluster {
         };
         cluster.review_history();
         cluster.list_stored_objects();
-        cluster
-            .members
-            .inherit_work(cluster.replication.latest_run().min(cluster.tables.root.latest_stamp()));
         cluster.reopen_work(rows.passes);
         cluster.review_rights_of_jobs();
         cluster.inherit_rate_of_faults();

@@ -9,17 +9,18 @@ use phantom_protocol::{NodeHello, RunId};
 use super::{Membership, Roster};
 use crate::context::Context;
 use crate::ids::NodeId;
+use crate::tables::Root;
 use crate::tables::records::{Departure, NodeRecord, Record};
 
 impl Roster {
     /// Whether a node that is joining may have held something that is not in its folder.
-    pub(super) fn brings_stand_in(&self, hello: &NodeHello) -> bool {
+    pub(super) fn brings_stand_in(&self, hello: &NodeHello, root: &Root) -> bool {
         let may_be_needed = |record: &&NodeRecord| {
             !record.process.spot && !matches!(record.left, Some((Departure::Drained, _)))
         };
         self.record_of(&hello.process.id).filter(may_be_needed).is_some_and(|record| {
-            // A node that no leader has seen go down was up for all that the earlier ones committed.
-            let least_stamp = record.stamp_when_lost.or(self.inherited_work);
+            // Its record would have a stamp if anything had ended while it was away.
+            let least_stamp = record.stamp_when_lost.or(root.stamps().last_end);
             hello.cluster.is_none() || (hello.leased_at.is_none() && hello.stamp < least_stamp)
         })
     }
@@ -31,9 +32,14 @@ impl Roster {
 }
 
 impl Membership {
-    /// Takes in the latest run whose results earlier leaders have committed.
-    pub fn inherit_work(&mut self, latest: Option<RunId>) {
-        self.roster.inherited_work = latest;
+    /// Writes down how old the folders are of the nodes that went down unseen, before work ends without them. They were up for the `last_end`.
+    pub fn record_unheard_folders(&mut self, last_end: Option<RunId>, cx: &mut Context) {
+        for (_, node) in self.roster.iter_mut() {
+            if node.session.is_none() && node.record.stamp_when_lost.is_none() && !node.record.process.spot {
+                node.record.stamp_when_lost = last_end.or(Some(RunId(0)));
+                cx.write(node.record.put());
+            }
+        }
     }
 
     /// Takes a node's word that a stamp is in its folder.

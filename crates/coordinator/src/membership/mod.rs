@@ -306,8 +306,7 @@ impl Membership {
             rack = hello.process.rack,
             "a node has joined"
         );
-        let is_used = root.milestones().first_use.is_some();
-        let node = self.roster.connect(session, hello, is_used, self.now, cx);
+        let node = self.roster.connect(session, hello, root, self.now, cx);
         self.has_news = true;
         self.detector.watch(node);
         self.note_return(node);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_api::{NodeStatus, Process};
-use phantom_protocol::{NodeHello, Order, RunId};
+use phantom_protocol::{NodeHello, Order};
 use phantom_transport::Address;
 
 use super::former::is_of_same_folder;
@@ -14,6 +14,7 @@ use super::standing::Standing;
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
+use crate::tables::Root;
 use crate::tables::records::{Departure, NodeRecord, Record};
 
 /// What the network between some nodes can do.
@@ -31,8 +32,6 @@ pub struct Roster {
     sessions: BTreeMap<SessionId, NodeId>,
     /// No id is used twice, since loads and the inventory may remember a node that has left.
     next_id: usize,
-    /// The latest run whose results earlier leaders have committed.
-    pub(super) inherited_work: Option<RunId>,
     /// The records of the nodes that [have left](super::former), by name.
     pub(super) former: BTreeMap<String, NodeRecord>,
     /// Those of them that this leader has told to go.
@@ -219,7 +218,6 @@ impl Roster {
             nodes,
             sessions: BTreeMap::new(),
             next_id,
-            inherited_work: None,
             former,
             dismissed: BTreeSet::new(),
             link_speed: None,
@@ -269,14 +267,14 @@ impl Roster {
         &mut self,
         session: SessionId,
         hello: &NodeHello,
-        is_cluster_used: bool,
+        root: &Root,
         now: Duration,
         cx: &mut Context,
     ) -> NodeId {
         let known = self.named(&hello.process.id);
         let id = known.unwrap_or(NodeId(self.next_id));
         self.next_id += usize::from(known.is_none());
-        let brings_stand_in = self.brings_stand_in(hello);
+        let brings_stand_in = self.brings_stand_in(hello, root);
         let had_stand_in = self.record_of(&hello.process.id).is_some_and(|record| record.has_stand_in);
         // Only a new folder can have joined under the name of one that was drained, which must still be recognised.
         let is_given_up = |record: &NodeRecord| record.left.is_some_and(|(way, _)| way != Departure::Drained);
@@ -289,6 +287,7 @@ impl Roster {
             || hello.drained_at.is_some();
         let is_blank = hello.cluster.is_none() && !hello.process.spot;
         let came_back_blank = is_blank && known.is_some();
+        let is_cluster_used = root.milestones().first_use.is_some();
         // Under any name it may take the place of a node that had data.
         let may_lack_data = (brings_stand_in && !hello.process.spot) || (is_blank && is_cluster_used);
         let record = NodeRecord {

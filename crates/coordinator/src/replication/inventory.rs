@@ -82,10 +82,6 @@ impl Inventory {
         self.entries.get(&object)
     }
 
-    pub fn objects(&self) -> impl Iterator<Item = Object> {
-        self.entries.keys().copied()
-    }
-
     pub fn count(&self) -> usize {
         self.entries.len()
     }

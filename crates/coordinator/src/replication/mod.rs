@@ -246,11 +246,6 @@ impl Replication {
             .map(|(_, it)| it)
     }
 
-    /// The latest run that has made any of the listed objects.
-    pub fn latest_run(&self) -> Option<RunId> {
-        self.inventory.objects().map(|object| RunId(object.run)).max()
-    }
-
     /// Whether some node is fetching copies, which takes memory there and at their holders.
     pub fn is_copying(&self) -> bool {
         self.workers.values().any(|worker| !worker.sought.is_empty())

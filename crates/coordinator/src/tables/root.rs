@@ -163,6 +163,12 @@ impl Root {
         self.record.history.revocation = self.record.history.revocation.max(Some(cx.fresh_run()));
     }
 
+    /// Notes that the write which is being put together ends a job or a load, once it has drawn its stamp.
+    pub fn note_end(&mut self, cx: &mut Context) {
+        self.record.history.last_end = self.latest_stamp();
+        cx.write(self.record.put());
+    }
+
     /// Notes that the write which is being put together ends a drain. A stamp is then due.
     pub fn note_drain(&mut self) {
         self.record.history.drain = self.record.history.drain.max(self.latest_stamp());

@@ -189,13 +189,38 @@ fn a_new_leader_calls_no_node_ready_before_the_others_have_had_time_to_call() {
 
 #[test]
 fn nodes_that_start_in_turn_are_ready_though_one_has_been_away_since_before_the_last_result() {
-    let (mut rig, _, _) = Rig::with_images();
-    rig.kill(0);
+    for dies_with_leader in [false, true] {
+        let (mut rig, _, _) = Rig::with_images();
+        if dies_with_leader {
+            rig.sessions[0] = SessionId(0);
+            rig.change_leader();
+            (1..6).for_each(|node| rig.start(node));
+        } else {
+            rig.kill(0);
+        }
+        rig.wait(100);
+        rig.submit(vec![lone(1, "a")]);
+        rig.wait(30);
+        rig.finish();
+        rig.change_leader();
+        rig.start_on(0, rig.folder_of(0));
+        rig.wait(10);
+        assert!(rig.ready.contains(&0));
+    }
+}
+
+#[test]
+fn folders_from_the_middle_of_the_last_pass_are_old_even_if_no_leader_saw_their_nodes_go_down() {
+    let (mut rig, partners, _) = Rig::with_images();
     rig.submit(vec![lone(1, "a")]);
-    rig.wait(30);
+    rig.issue_token("ann", "hers");
+    let images = Vec::from_iter(partners.iter().map(|&node| rig.folder_of(node)));
     rig.finish();
+    partners.iter().for_each(|&node| rig.drain(node).unwrap());
+    let real = Vec::from_iter(partners.iter().map(|&node| rig.folder_of(node)));
     rig.change_leader();
-    rig.start_on(0, rig.folder_of(0));
-    rig.wait(10);
-    assert!(rig.ready.contains(&0));
+    (0..6).filter(|node| !partners.contains(node)).for_each(|node| rig.start(node));
+    rig.start_each_on(&partners, images);
+    rig.wait(30);
+    rig.assert_drains_end_on(&partners, real);
 }

@@ -36,6 +36,9 @@ pub struct History {
     /// The stamp of the last write that revoked or replaced a token or a grant.
     #[serde(default)]
     pub revocation: Option<RunId>,
+    /// The stamp of the last write that ended a job or a load. A folder with an earlier one may lack what that stored.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_end: Option<RunId>,
     /// See [`Milestones::roll`].
     #[serde(default)]
     pub roll: Roll,

@@ -22,7 +22,7 @@ pub struct NodeRecord {
     /// Whether it has joined with an older folder than it had, and something has lacked a copy ever since.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_stand_in: bool,
-    /// The latest stamp in its folder when a leader saw it go down, unless it has joined since.
+    /// A stamp that its folder had when it went down, unless it has joined since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamp_when_lost: Option<RunId>,
     /// How it has left the cluster, if it has, and when, in milliseconds since 1970.
