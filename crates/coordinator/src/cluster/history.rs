@@ -36,7 +36,8 @@ pub enum Access {
 pub fn no_room_in_tails() -> Error {
     ErrorKind::Unavailable.because(
         "the nodes' disks are too full to keep a copy of the catalogue, so no new work is confirmed; remove old jobs or \
-         snapshots with `phantom rm`, or have the operator free a disk or add a machine",
+         snapshots with `phantom rm`, or have the operator free a disk or add a machine, outside the coordinator's rack if \
+         there are racks",
     )
 }
 
@@ -144,6 +145,18 @@ impl Cluster {
         self.history.seek_kept_write(hello, &self.tables.root)
     }
 
+    /// Takes the operator's word that a blank catalogue has not taken the place of a lost one, unless nodes have shown that it has.
+    pub fn init_catalogue(&mut self) -> Result<()> {
+        self.check_history()?;
+        self.check_not_lost()?;
+        if self.members.roster().up().next().is_none() {
+            return self.check(Access::Write);
+        }
+        self.tables.root.note_use(&self.cx);
+        self.review_history();
+        Ok(())
+    }
+
     /// See [`History::accept_loss`].
     pub fn accept_loss(&mut self) -> Result<()> {
         self.check_not_lost()?;
@@ -233,6 +246,10 @@ impl Cluster {
             && self.members.too_few_machines().is_none();
         if !is_stamped && (is_much || (self.cx.writes_an_end() && self.history.is_sound())) {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
+        }
+        if self.cx.writes_an_end() {
+            self.members.record_unheard_folders(self.tables.root.stamps().last_end, &mut self.cx);
+            self.tables.root.note_end(&mut self.cx);
         }
         if self.unstamped.0 != self.history.visible() {
             self.unstamped = (self.history.visible(), 0);
