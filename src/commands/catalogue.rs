@@ -66,7 +66,7 @@ impl Action {
 
 async fn init(target: &Target, console: &Console) -> Result<()> {
     target.connect()?.init_catalogue().await?;
-    console.answer(&json!({}), "The cluster takes work.".to_owned());
+    console.answer(&json!({}), "The cluster takes work.");
     Ok(())
 }
 
