@@ -26,3 +26,4 @@ That does not hold of a catalogue which has gone back. The first half was also w
 **Test.** `cluster/tests/load_records.rs` in the coordinator.
 
 **Cost.** A new field in the catalogue's root. A load of a growing folder that loses both its leader and its client now fails, where it took the later files.
+So does one of a spec or a Delta or Iceberg table that an upgrade interrupts, if the readers have changed, since their version is part of such a fingerprint. An independent test found that its message blamed the files. It now names the other release.

@@ -104,17 +104,18 @@ impl Cluster {
         }
     }
 
-    /// Refuses to go on unasked with a load whose paths now lead to another `input`.
+    /// Refuses to go on unasked with a load whose paths now lead to another `input`. To other readers, a spec or a table with a log is
+    /// always another.
     pub(super) fn check_resumption(&self, request: &Request, input: &Fingerprint) -> Result<()> {
-        let earlier = interrupted::asked_for_by(self.view(), request).filter(|_| request.is_resumed);
-        if earlier
-            .is_some_and(|earlier| earlier.input.hash() != input.loaded_by(earlier.user.as_deref()).hash())
-        {
-            let reason =
-                "it was interrupted, and its files have changed since it was asked for; load it again";
-            return Err(ErrorKind::Conflict.because(reason));
+        let Some(earlier) = interrupted::asked_for_by(self.view(), request) else { return Ok(()) };
+        let input = input.loaded_by(earlier.user.as_deref());
+        if !request.is_resumed || earlier.input.hash() == input.hash() {
+            return Ok(());
         }
-        Ok(())
+        let difference = input.difference_from(Some(&earlier.input));
+        Err(ErrorKind::Conflict.because(format!(
+            "it cannot go on from the load that was interrupted, {difference}; load it again"
+        )))
     }
 
     /// Has a `load` that begins take over the interrupted one of its `request`, and displace any other that has its name.

@@ -110,7 +110,7 @@ fn a_leader_does_not_go_on_unasked_with_files_that_have_changed() {
     let mut rig = Rig::awaiting(&request);
     std::fs::write(file.path(), "src,dst\n1,2\n2,3\n").unwrap();
     rig.hand_over();
-    assert!(rig.resume_loads_for(70).unwrap_err().message.contains("its files have changed"));
+    assert!(rig.resume_loads_for(70).unwrap_err().message.contains("whose input or loader was different"));
     assert_eq!((rig.has_snapshot("h"), listed(&rig), rig.job(1).state), (false, 0, JobState::Failed));
 }
 

@@ -89,8 +89,12 @@ fn a_late_probe_does_not_cost_the_checkpoint_that_the_working_side_has_made() {
     assert_eq!(rig.job(1).checkpointed_superstep, Some(5));
     let restarts = rig.job(1).resumed_from.len();
 
+    // Repair can bring nothing across the cut.
+    rig.held_repairs = Some(Vec::new());
     cut(&mut rig, (3, 4));
-    rig.wait(5);
+    // The pass may wait for its members for a while, before it would do without them.
+    rig.wait(120);
     assert_eq!(rig.job(1).state, JobState::Running);
     assert!(rig.job(1).resumed_from[restarts..].iter().all(|&superstep| superstep == 5), "it began anew");
+    assert_eq!(ring(&rig), [4, 5, 6, 7]);
 }
