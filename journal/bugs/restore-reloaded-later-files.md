@@ -17,6 +17,9 @@ That does not hold of a catalogue which has gone back. The first half was also w
 | nobody asks | The leader goes on if the files' names, sizes and versions are those that were accepted. Otherwise the load fails, with its batches | Nothing is loaded. The batches fail after five minutes |
 | its client asks again | The batches go with the load, as before | They run only on input that is proved to have the same bytes, as a rerun does. Otherwise they fail |
 
+At first that also held after `accept-loss`. An independent test found that a power cut which kills one machine of three then cost the night's load, though the catalogue was whole (P90, P145).
+So after `accept-loss` the leader does go on with the same files. The batches still need the same bytes. If a cancellation was among the lost writes, the snapshot is made all the same.
+
 | rejected | why |
 |---|---|
 | go on after a restore if the files are the same | The load may have been cancelled or its snapshot removed since, and a load's record has no proof of its bytes |

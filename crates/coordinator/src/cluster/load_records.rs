@@ -5,7 +5,7 @@
 //! If no client asks, the leader [does so itself](crate::resumption), but only for the files that were accepted.
 //!
 //! A catalogue that has gone back cannot tell whether a load was interrupted or has ended. Its leader does not ask for such a load, and its
-//! jobs run only on input that is proved to be the same, since their users may have answers.
+//! jobs run only on input that is proved to be the same, since their users may have answers. After `accept-loss` only the second holds.
 
 use std::collections::BTreeSet;
 use std::time::Duration;

@@ -124,7 +124,8 @@ impl Root {
 
     /// Allows for writes that only absent nodes know of: clients may hold their ids, and they may have revoked something.
     pub fn accept_loss(&mut self, cx: &mut Context) {
-        self.record.note_going_back(self.term);
+        // Its loads go on as after any change of leader, since the catalogue is most often whole and their clients gone.
+        self.record.note_going_back(self.record.gone_back.map_or(Term(0), |earlier| earlier.term));
         self.record.skip_ids_to(id_of_clock(cx.timestamp()));
         let History { revocation, unheard_revocations, .. } = &mut self.record.history;
         add_gap(unheard_revocations, *revocation, self.term);
@@ -272,7 +273,7 @@ impl Root {
         self.restored_in.is_some_and(|term| run.term() <= term)
     }
 
-    /// Whether a load that the catalogue has as open may have ended, in a write that is lost.
+    /// Whether a load that the catalogue has as open is from before writes that are known to be lost, one of which may have ended it.
     pub fn may_have_ended(&self, load: RunId) -> bool {
         self.record.gone_back.is_some_and(|since| load.term() < since.term)
     }

@@ -130,8 +130,9 @@ const WAYS_BACK: [fn(&mut Rig); 2] = [
 ];
 
 #[test]
-fn a_catalogue_that_has_gone_back_loads_nothing_unasked() {
-    for go_back in WAYS_BACK {
+fn a_restored_catalogue_loads_nothing_unasked_but_a_load_outlasts_accept_loss() {
+    let outcomes = [(false, 0, JobState::Failed), (true, 0, JobState::Running)];
+    for (go_back, outcome) in WAYS_BACK.into_iter().zip(outcomes) {
         let (_file, request) = some_file();
         let mut rig = Rig::awaiting(&request);
         go_back(&mut rig);
@@ -139,7 +140,7 @@ fn a_catalogue_that_has_gone_back_loads_nothing_unasked() {
         // The next leader knows it too.
         rig.hand_over();
         rig.resume_loads_for(310).unwrap();
-        assert_eq!((rig.has_snapshot("h"), listed(&rig), rig.job(1).state), (false, 0, JobState::Failed));
+        assert_eq!((rig.has_snapshot("h"), listed(&rig), rig.job(1).state), outcome);
     }
 }
 

@@ -28,7 +28,7 @@ pub struct RootRecord {
 /// then may have ended in one of those.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct GoneBack {
-    /// The term that went on.
+    /// The latest term that went on from a catalogue which is known to lack some, or else 0.
     pub term: Term,
     /// The highest id of a batch so far.
     pub batch: u64,
