@@ -500,3 +500,8 @@ An independent reader, who wrote none of these changes, read those of `970ce915`
 | the planted `early-acknowledgement` and `reroute-stores-nothing` | The same audits must find the same breaches. Each now also has the leader trust its plan, since it would otherwise stop the bug |
 | the coordinator's rig, and the storage's test of uploads | **Stricter.** The rig reports what it puts on the disks, and nothing else is credited |
 | `a_load_outlasts_both_its_leader_and_its_client` | **It had become looser,** since a shared helper swallowed a refusal that may pass. Any refusal fails it again |
+
+## The fixture of 0.2.0, once amounts in text were decimals
+
+Its snapshot `ledger` has floats, since that release read them so. `verify` now reads the same file as decimals, and rejected the stored sums for their type. The test gives it `--type amount=float` for that fixture alone,
+which is the changelog's step. Every stored and fresh row is still compared.

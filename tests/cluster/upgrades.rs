@@ -167,6 +167,11 @@ fn every_stored_fixture_is_opened_or_refused_untouched() -> Result<()> {
     for name in &names {
         let root = unpack(Path::new(FIXTURES), name)?;
         let cluster = root.path().join("cluster");
+        // That release read amounts in text as floats. Its snapshot keeps them, so the reference must be told.
+        if name.ends_with("catalogue14-local3-release") {
+            let flags = root.path().join("input/ledger/flags");
+            fs::write(&flags, fs::read_to_string(&flags)? + " --type amount=float")?;
+        }
         let outcome = if is_readable(name) {
             check_opens(root.path())
         } else {

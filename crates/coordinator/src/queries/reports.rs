@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
-use phantom_api::{BatchId, BatchReport, Cost, ErrorKind, JobId, JobReport, Result, Superstep};
+use phantom_api::{
+    BatchId, BatchReport, BatchTimeline, Cost, ErrorKind, JobId, JobReport, Result, Superstep,
+};
 use phantom_protocol::Step;
 use phantom_storage::Object;
 
@@ -55,18 +57,18 @@ pub fn of_batch(view: View, activity: &Activity, id: BatchId) -> Result<BatchRep
     let most = |of: fn(&Cost) -> u64| costs().map(of).max().unwrap_or(0);
 
     let states = passes.values().map(|pass| (pass.started_at..=pass.ended_at, pass.cost.state_bytes));
+    let ActivityRecord { busy, timeline, suspensions, checkpoint_bytes, bytes_sent } =
+        activity.of_batch(view, batch);
     // A group that replaced a broken one did not work beside it.
     let layouts: BTreeMap<_, _> = passes.values().map(|pass| (pass.group.layout, &pass.cost)).collect();
     let most_at_once = passes.values().map(|pass| pass.group.among.max(1)).max().unwrap_or(0);
-    let groups = most_at_once.min(layouts.len() as u32);
+    let groups = most_at_once.min((layouts.len() as u32).max(groups_at_work(&timeline)));
     let in_all_groups = |of: fn(&Cost) -> u64| {
         let mut figures: Vec<_> = layouts.values().map(|cost| of(cost)).collect();
         figures.sort_unstable();
         figures.iter().rev().take(groups as usize).sum()
     };
     let ended_at = view.tables.jobs.end_of(batch, view.cx.timestamp());
-    let ActivityRecord { busy, timeline, suspensions, checkpoint_bytes, bytes_sent } =
-        activity.of_batch(view, batch);
     let message_bytes = passes.values().map(|pass| pass.cost.bytes_sent + pass.group.forming_bytes).sum();
     // A node of a group holds neither copy of most of what it stores.
     let remote_copies = view.members.copies() as u64 - u64::from(groups <= 1);
@@ -167,6 +169,18 @@ fn supersteps_of<'a>(reports: impl IntoIterator<Item = &'a ReportRecord>) -> u64
         }
     }
     total
+}
+
+/// The most groups that were between their first pass and their last at once. A pass that gave no answer is only in the `timeline`.
+fn groups_at_work(timeline: &BatchTimeline) -> u32 {
+    let millis = |seconds: f64| (seconds * 1e3).round() as u64;
+    let at_work = timeline.groups.iter().filter_map(|group| {
+        let passes = group.spans.iter().filter(|span| span.jobs > 0);
+        let start = passes.clone().map(|span| millis(span.start)).min()?;
+        let end = passes.map(|span| millis(span.end)).max()?;
+        Some((start + 1..=end, 1))
+    });
+    peak_of(at_work) as u32
 }
 
 /// The most bytes that were held at any moment, given when each amount was held. A batch may have thousands of passes

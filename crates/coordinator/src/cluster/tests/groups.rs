@@ -113,6 +113,17 @@ fn more_groups_than_nodes_are_as_many_as_there_can_be() {
 }
 
 #[test]
+fn a_group_has_worked_on_a_batch_although_its_only_pass_was_stopped() {
+    let mut rig = Rig::new(2, None);
+    let batch = rig.submit_to("g", vec![lone(0, "ann"), lone(1, "ann")], 2);
+    rig.wait(2);
+    rig.act(|cluster| cluster.cancel(JobId(2))).unwrap();
+    rig.finish_all();
+    let report = rig.cluster.batch_report(batch).unwrap();
+    assert_eq!((report.done, report.groups), (1, 2));
+}
+
+#[test]
 fn batches_that_ask_for_different_numbers_of_groups_each_get_theirs() {
     let mut rig = Rig::new(4, None);
     let asked = [4, 1, 2];
