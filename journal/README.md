@@ -33,7 +33,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [Degrees, parents, a tolerance, triangles and cycles](more-algorithms.md), as a test of the API
 - [Arithmetic, aggregates, and results of other snapshots](aggregates.md)
 - [Functions, CASE and times in expressions](functions-and-times.md)
-- [Exact sums, and what else a value may be](exact-sums.md)
+- [Exact sums, and what else a value may be](exact-sums.md), and [totals that no order changes](totals-in-any-order.md)
 - [Leiden, with the same answer on any cluster](leiden.md)
 - [Triangles, distances and strong components, against GBBS](triangles-and-distances.md)
 - [Weights and times beside the lists](edge-values.md), and [cycles in time order](timed-cycles.md)
@@ -159,8 +159,52 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [The bugs found since 2c3c7b0a, and what their fixes cost](bug-round.md)
 - [A night over narrow links](narrow-night.md)
 - [Known faults that have no test](untested-faults.md)
+- [Which recorded faults in answers, input and output still show](open-answers.md)
+- [One design for hangs, overload and many files](one-connection.md), and how far it has come
 - [The work towards 0.2 that was not released](unreleased-work.md)
 - [When a slow node is worth shunning](price-of-shunning.md)
+
+**Mended since 0.2.0**
+- [A load lost its pinned versions if an Iceberg table's schema was newer than its snapshot](bugs/altered-iceberg-table-unpins-load.md)
+- [The audit mended faults before it knew that the users' jobs had survived them](bugs/audit-thaws-too-soon.md)
+- [A disk that had been full for a second kept no tail for a minute](bugs/brief-full-disk-leaves-one-tail.md)
+- [A frame of categorical UUIDs loaded as an empty graph](bugs/categorical-uuids-load-as-no-rows.md)
+- [An ETag that never changes kept last night's rows](bugs/constant-etag-proves-nothing.md)
+- [A cut between two racks sent jobs back to superstep 0](bugs/cut-between-racks-cost-checkpoints.md)
+- [A listing that was cut short was taken for the whole folder](bugs/cut-listing-taken-for-whole.md)
+- [Downloads and `--top` waited on a frozen holder while the other could answer](bugs/downloads-wait-on-frozen-holder.md)
+- [A node on a blank or old folder was called drained while its own disk had the only copies](bugs/drain-believes-blank-folder.md)
+- [Draining a node that a load waited for aborted the leader](bugs/drain-of-cut-off-node-aborts-leader.md)
+- [A Delta commit of no bytes brought deleted rows back](bugs/emptied-log-file-revives-rows.md)
+- [A folder loaded though its writer's record showed that it was not whole](bugs/folder-differs-from-its-record.md)
+- [One frozen disk kept jobs on other machines waiting for ever](bugs/frozen-disk-strands-jobs.md)
+- [While the second rack was full, writes were confirmed in the coordinator's rack alone](bugs/full-rack-keeps-no-catalogue.md)
+- [`give-folder` could make an export root look like a lake's table](bugs/give-folder-closes-the-root.md)
+- [A grant seemed to close a column of a user's snapshot, or of an interrupted load](bugs/grant-held-only-against-some-loads.md)
+- [Rows under a hidden name were left out in silence](bugs/hidden-rows-passed-over.md)
+- [A rack that booted late found a new cluster in the place of its own](bugs/late-rack-finds-a-new-cluster.md)
+- [A node that was behind was dialled the more, the later it was](bugs/lateness-adds-handshakes.md)
+- [A load credited a rotten copy on a spare, and stored the spare's splits again](bugs/like-credited-rotten-copy-on-spare.md)
+- [A number of 16 or 17 digits with over eight places was rounded](bugs/many-places-are-rounded.md)
+- [Missing amounts passed every threshold](bugs/missing-amounts-pass-thresholds.md)
+- [`src` meant one column in a load and another in a job](bugs/name-means-two-columns.md)
+- [A new leader refused a batch for a load that it listed](bugs/new-leader-refused-batch-for-load.md)
+- [Plain numbers and ordered categories were put in the order of their letters](bugs/numbers-in-text-ordered-by-letters.md)
+- [A node on an old disk was ready as soon as the leader changed](bugs/old-disk-is-ready-too-soon.md)
+- [A job beside its load was done with one copy of its output, or none](bugs/planned-copies-were-credited.md)
+- [A profile that names a role acted with its plain keys](bugs/profile-acts-with-keys-beside-its-role.md)
+- [A rebuilt rack founded a new cluster before the live nodes could call](bugs/rebuilt-rack-outruns-live-nodes.md)
+- [A batch's report left out a group whose only pass was stopped](bugs/report-omits-group-whose-pass-stopped.md)
+- [A batch that was rerun on a reloaded snapshot could not be joined](bugs/rerun-batch-cannot-be-joined.md)
+- [An account seemed idle if its UUID was asked for in capitals](bugs/respelled-id-seems-absent.md)
+- [A restored catalogue loaded a past night's snapshot from later files](bugs/restore-reloaded-later-files.md)
+- [The survivor of two machines was taken for a stray](bugs/survivor-of-two-called-stray.md)
+- [Totals depended on the order of their terms](bugs/totals-depend-on-order.md)
+- [An undirected NetworkX graph was doubled twice](bugs/undirected-graph-doubled-twice.md)
+- [A column with no value was taken for zeros, or for integers](bugs/untyped-column-takes-a-type.md)
+- [An upgrade made a result unreadable](bugs/upgrade-made-result-unreadable.md)
+- [`verify` accepted any value at a threshold, and rejected right ones](bugs/verify-misjudges-aggregates.md)
+- [Decimals without a fraction overflowed their sum](bugs/whole-decimals-overflow-their-sum.md)
 
 **Mended or settled since 32410fc1**
 - [A table could not be loaded while its writer committed](bugs/table-beside-its-writer.md)

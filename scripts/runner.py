@@ -14,6 +14,7 @@ from pathlib import Path
 
 CORES = len(os.sched_getaffinity(0))
 REPEATED_CHARACTERS = 5000
+SECONDS_TO_STOP = 10
 
 # Linux shares a core evenly among sessions before it looks at a process's priority, and each process of a
 # cluster starts a session. So `nice` alone would not make a stage yield to those. Some kernels lack the file.
@@ -91,10 +92,10 @@ class Run:
             shutil.move(self.record, kept / "record")
         return kept
 
-    def interrupt(self) -> None:
+    def send(self, number: signal.Signals) -> None:
         """A Ctrl-C reaches no other session."""
         with suppress(ProcessLookupError):
-            os.killpg(self.process.pid, signal.SIGTERM)
+            os.killpg(self.process.pid, number)
 
 
 def run_all(stages: list[Stage], runs_of: Callable[[Stage], int], logs: Path, failures: Path) -> bool:
@@ -144,11 +145,18 @@ def run_all(stages: list[Stage], runs_of: Callable[[Stage], int], logs: Path, fa
                 else:
                     print(f"==> {run.keep_failure(failures)} keeps that failure.", flush=True)
     finally:
-        for run in running.values():
-            run.interrupt()
+        stop(running)
         pool.shutdown()
     summarise(endings, waiting, time.monotonic() - began)
     return not waiting and all(ending.has_passed for ending in endings.values())
+
+
+def stop(running: dict[Future[Ending], Run]) -> None:
+    """A stage may outlive SIGTERM, as pytest does once Ray has set a handler of its own."""
+    for run in running.values():
+        run.send(signal.SIGTERM)
+    for future in wait(running, SECONDS_TO_STOP).not_done:
+        running[future].send(signal.SIGKILL)
 
 
 def describe(name: str, ending: Ending) -> str:

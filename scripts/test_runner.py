@@ -5,6 +5,9 @@ import os
 import sys
 from pathlib import Path
 
+import pytest
+
+from . import runner
 from .runner import CORES, Stage, run_all
 
 SAY_CORES = "import os; print(sorted(os.sched_getaffinity(0)))"
@@ -62,3 +65,17 @@ def test_repetitions_that_book_no_core_run_in_turn(tmp_path: Path) -> None:
     folder = str(tmp_path / "in-use")
     alone = python(f"import os, time; os.mkdir({folder!r}); time.sleep(0.1); os.rmdir({folder!r})")
     assert run(tmp_path, Stage("alone", alone, 0), times=3)
+
+
+def test_a_stage_that_ignores_sigterm_does_not_outlive_the_run(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupt() -> list[Stage]:
+        raise KeyboardInterrupt
+
+    monkeypatch.setattr(runner, "SECONDS_TO_STOP", 0)
+    deaf = Stage("deaf", ["sh", "-c", f"trap '' TERM; touch {tmp_path}/deaf; sleep 100; echo outlived"], 0)
+    waits = ["sh", "-c", f"until test -e {tmp_path}/deaf; do sleep 0.01; done"]
+    with pytest.raises(KeyboardInterrupt):
+        run(tmp_path, deaf, Stage("waits", waits, 0, then=interrupt))
+    assert (tmp_path / "deaf.log").read_text() == ""
