@@ -51,3 +51,7 @@ Each is known from reading the code, or was seen once. Reproduce one before you 
 - On that host [a large batch over one link of 4 Mbit/s](bugs/slow-link-never-takes-batch.md) again had not been taken after 170 s.
 - `resumed_from` once forgot a restart, after the nodes had given the catalogue back.
 - `estimate` was [30% too low](real-size.md) for a load at the real size.
+
+## Found while drains were mended
+
+With etcd, a leader that has been deposed still answers `/readyz` with 200 for some seconds. By reading, `give-up` retires a node without asking whether an attempt names it, in a window of about 200 ms; tries at that showed no crash.
