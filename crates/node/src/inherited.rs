@@ -1,8 +1,11 @@
 //! What a load has of earlier attempts and snapshots. Every copy of it is made sure of before the load ends.
 
+use std::collections::BTreeSet;
+
 use futures::future::join_all;
 use phantom_protocol::{EarlierCopies, Event, Fault};
-use phantom_storage::{Holding, Synced, Want};
+use phantom_storage::{Error, Failure, Holding, Object, Synced, Want};
+use phantom_transport::Address;
 
 use crate::run::Run;
 
@@ -27,10 +30,31 @@ pub async fn check(run: &Run, copies: &EarlierCopies) -> Result<(), Fault> {
 
 /// Repair mends what fails here, and the commit waits for that. So the attempt does not depend on those nodes.
 async fn verify_others(run: &Run, copies: &[Want]) {
+    let report = |holder, object| run.report(Event::Unsound(holder, object));
+    find_unsound(copies, |want| run.node.replicas.verify(want), report).await;
+}
+
+/// A holder that has not answered is not asked again, since each question would cost a whole timeout.
+async fn find_unsound<'a, F: Future<Output = Result<(), Failure>>>(
+    copies: &'a [Want],
+    verify: impl Fn(&'a Want) -> F,
+    mut report: impl FnMut(Address, Object),
+) {
+    let mut silent = BTreeSet::new();
     for wants in copies.chunks(COPIES_AT_ONCE) {
-        let verdicts = join_all(wants.iter().map(|want| run.node.replicas.verify(want))).await;
-        for (want, failure) in wants.iter().zip(verdicts).filter_map(|(want, it)| Some((want, it.err()?))) {
-            run.report(Event::Unsound(failure.node, want.object));
+        let mut asked = Vec::new();
+        for want in wants {
+            match want.holders.iter().find(|&holder| silent.contains(holder)) {
+                Some(holder) => report(holder.clone(), want.object),
+                None => asked.push(want),
+            }
+        }
+        let verdicts = join_all(asked.iter().map(|&want| verify(want))).await;
+        for (want, failure) in asked.iter().zip(verdicts).filter_map(|(want, it)| Some((want, it.err()?))) {
+            if matches!(failure.error, Error::Unreachable(_)) {
+                silent.insert(failure.node.clone());
+            }
+            report(failure.node, want.object);
         }
     }
 }
@@ -52,4 +76,31 @@ async fn complete(run: &Run, copies: &[Want]) -> Result<(), Fault> {
     synced.add(run.node.config.address.clone(), holdings);
     run.report_synced(synced);
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use phantom_protocol::RunId;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_silent_holder_costs_one_timeout_however_many_copies_it_has() {
+        let silent = Address::new("silent", 1);
+        let want = |shard| Want { object: RunId(1).ids(), shard, pieces: 1, holders: vec![silent.clone()] };
+        let copies = Vec::from_iter((0..100).map(want));
+        let asked = Cell::new(0);
+        let verify = |_| {
+            asked.set(asked.get() + 1);
+            std::future::ready(Err(Failure {
+                node: silent.clone(),
+                error: Error::Unreachable("silence".into()),
+            }))
+        };
+        let mut reported = 0;
+        find_unsound(&copies, verify, |_, _| reported += 1).await;
+        assert_eq!((asked.get(), reported), (COPIES_AT_ONCE, 100));
+    }
 }

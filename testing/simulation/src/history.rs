@@ -246,6 +246,15 @@ pub fn keepers_lack_the_stamp(seed: u64) -> Result<Vec<String>> {
     submit(&mut client, "last")?;
 
     let world = &mut client.world;
+    // The keepers alone may have been the majority that confirmed it. Taking their stamps would then leave no witness at all.
+    let mut stamps = world.disks.iter().map(stamp_on).collect::<Result<Vec<_>>>()?;
+    stamps.sort_unstable();
+    let confirmed = stamps[stamps.len() / 2];
+    let others = Vec::from_iter((0..old_disks.len()).filter(|&host| tail_bytes(&old_disks[host]) == 0));
+    ensure!(!others.is_empty(), "every node is a keeper");
+    while !others.iter().any(|&host| stamp_on(&world.disks[host]).is_ok_and(|stamp| stamp >= confirmed)) {
+        world.step()?;
+    }
     world.backend.lock().memory = old;
     world.hosts().for_each(|host| world.cut_power(host));
     for (host, old_disk) in old_disks.iter().enumerate().filter(|(_, disk)| tail_bytes(disk) > 0) {

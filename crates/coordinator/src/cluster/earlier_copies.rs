@@ -10,6 +10,7 @@ use phantom_transport::Address;
 
 use super::Cluster;
 use crate::ids::{LoadKey, NodeId};
+use crate::membership::Copies;
 
 impl Cluster {
     /// What each of an attempt's `nodes` must make sure of, once the load's segments are chosen.
@@ -30,7 +31,9 @@ impl Cluster {
         let mut askers = nodes.iter().cycle();
         let mut ask = |copies: &mut BTreeMap<NodeId, EarlierCopies>, want: &Want, holder: NodeId| {
             let holders = roster.addresses(&[holder]);
-            if want.object.run < load.id.0 && !holders.is_empty() {
+            // Nothing is confirmed on the strength of one that is silent or cut off, and asking it would only cost a timeout.
+            let is_sound = matches!(roster.standing(holder).rights().copies, Copies::Sound);
+            if want.object.run < load.id.0 && is_sound && !holders.is_empty() {
                 let asker = askers.next().expect("a group has a member");
                 copies.get_mut(asker).expect("it is a member").others.push(Want { holders, ..*want });
             }

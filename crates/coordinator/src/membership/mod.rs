@@ -59,7 +59,7 @@ use self::patience::Patience;
 pub use self::patience::Stake;
 pub use self::quarantine::Need;
 pub use self::roster::{BETWEEN_HOSTS, Roster};
-pub use self::standing::{Duty, Standing};
+pub use self::standing::{Copies, Duty, Standing};
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
 use crate::placement::Ring;
