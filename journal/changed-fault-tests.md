@@ -505,3 +505,9 @@ An independent reader, who wrote none of these changes, read those of `970ce915`
 
 Its snapshot `ledger` has floats, since that release read them so. `verify` now reads the same file as decimals, and rejected the stored sums for their type. The test gives it `--type amount=float` for that fixture alone,
 which is the changelog's step. Every stored and fresh row is still compared.
+
+## Keepers that lack the stamp
+
+`keepers_that_were_let_in_before_the_loss_was_noticed_still_give_the_write_back` lost its batch on seed 4, after other mends had moved the timing. The scenario takes the batch's stamp from the three keepers of five nodes, on the premise that another node has it.
+On that seed the keepers alone had confirmed it, so the scenario erased every witness, which is [beyond the assumption about disks](bugs/voters-beyond-assumptions.md).
+It now lets the world run until another node has the stamp. That takes no step where the premise held, and the seeds, the fault and the assertion are the same.

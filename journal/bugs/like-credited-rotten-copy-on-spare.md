@@ -22,4 +22,7 @@ It reports one that fails before it reports the load done, so the commit waits f
 
 **Cost.** A spare reads what it holds of the inherited data once a load, as the others do. An attempt that completes a load reads it again. A holder that does not answer delays the end of the load by a timeout.
 
+**Attempt to break it.** An independent test found that a load then stood still for 126 s, where it had taken 3, if a machine had gone silent just before. That machine was asked for eight copies at a time, and each eight cost a timeout.
+The leader now names only holders whose copies are sound, and a node does not ask a holder again that has not answered. `a_silent_holder_costs_one_timeout_however_many_copies_it_has` shows the second.
+
 **Still so.** A holder that is out of reach when the attempt begins, or does not answer, is credited again from its next listing without having read its copy back. The scrub finds any rot there.

@@ -296,8 +296,9 @@ def test_an_amount_that_no_sample_showed_is_kept_and_added_exactly(
     [
         ("0.30000000000000004", "sum(amount)"),
         ("8765.12345678", "sum(amount * amount) * sum(amount * amount)"),
+        ("12000000000.50", "sum(amount * amount)"),
     ],
-    ids=["late", "product"],
+    ids=["late", "product", "square"],
 )
 def test_totals_of_text_that_no_decimal_holds_are_doubles(
     cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str, value: str

@@ -168,3 +168,15 @@ def test_results_are_joined_though_the_cluster_grew_between_two_loads(tmp_path: 
             cluster.command("export", parts.id, degrees.id, join=True, to=tmp_path / "joined")
     joined = duckdb.read_parquet(f"{tmp_path}/joined/*.parquet")
     assert joined.filter("degree_out_degree = 0").select("id, cc_component").fetchall() == [(99, 0)]
+
+
+@known_issue("text-total-rounded-beside-float32")
+def test_a_total_of_text_keeps_its_cents_beside_a_short_float(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    payments = tmp_path / "payments.csv"
+    payments.write_text("src,dst,amount\n1,2,1234567.89\n")
+    accounts = {"id": [1, 2], "risk": pa.array([1, 1], pa.float32())}
+    graph = cluster.load(name, payments, accounts, edge_columns="amount")
+    job = graph.aggregate({"weighted": "sum(amount) * max(other.risk)"}, direction="in", sources=[2])
+    assert column(job, "weighted") == [1234567.89]
