@@ -91,6 +91,16 @@ impl Sequence {
         Ok(())
     }
 
+    /// The prefix of the next frame, whose body is these `parts`. The caller must then write it.
+    pub fn next_prefix(&mut self, parts: &[&[u8]]) -> [u8; PREFIX_BYTES] {
+        let mut sum = phantom_runtime::RunningChecksum::default();
+        parts.iter().for_each(|part| sum.add(part));
+        let len = parts.iter().map(|part| part.len()).sum();
+        let checksum = sum.value() ^ !(len as u32) ^ self.number_for(len);
+        self.count(len);
+        (u64::from(checksum) << 32 | len as u64).to_le_bytes()
+    }
+
     /// Appends the body of the next frame, of at most `limit` bytes, to `buffer`.
     pub async fn read(
         &mut self,

@@ -12,6 +12,7 @@
 //! This crate knows nothing of graphs or jobs, starts no thread, and reads time only from Tokio.
 
 mod address;
+mod calls;
 mod connection_limit;
 mod frame;
 mod handshake;
@@ -22,7 +23,6 @@ mod network;
 mod pipes;
 mod read_ahead;
 mod retransmit;
-mod rpc;
 mod server;
 mod session;
 mod silence;
@@ -33,6 +33,7 @@ mod traffic;
 mod turns;
 
 pub use address::Address;
+pub use calls::{CallError, Client, Ping, Request};
 pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
 pub use handshake::Secret;
 pub use mesh::{
@@ -40,7 +41,6 @@ pub use mesh::{
     loopback_with,
 };
 pub use network::{Listener, Network};
-pub use rpc::{CallError, Client, Ping, Request};
 pub use server::Server;
 pub use session::{Receiver, Sender};
 pub use silence::Arbiter;

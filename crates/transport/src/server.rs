@@ -11,21 +11,19 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::io::AsyncBufReadExt;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
+use crate::calls::{EncodedRequest, EncodedResponse, answer_calls};
 use crate::frame::{self, invalid};
 use crate::member_hosts::MemberHosts;
 use crate::network::{Opening, Purpose, read_opening};
-use crate::rpc::{self, EncodedRequest, EncodedResponse, IDLE_TIMEOUT};
-use crate::silence::SilenceTimeout;
 use crate::sockets::Connection;
 use crate::turns::Turns;
 use crate::{
-    Address, ConnectionLimit, Eviction, Listener, Mesh, Network, Ping, Place, Receiver, Request, Sender,
-    party_at, session,
+    Address, ConnectionLimit, Eviction, Listener, Mesh, Ping, Place, Receiver, Request, Sender, party_at,
+    session,
 };
 
 /// Accepting fails when file descriptors run out, and would fail again at once.
@@ -60,7 +58,8 @@ impl Server {
             .handle(|Ping, _| async { ((), Vec::new()) })
     }
 
-    /// Answers requests of type `R`, any number at once. A handler runs to its end even if the caller leaves.
+    /// Answers requests of type `R`, any number at once. A handler is dropped when its caller leaves, so a step that must
+    /// not be cut short needs a task of its own. It runs in the scope of a [progress](phantom_runtime::progress), which its caller inherits.
     pub fn handle<R, F>(mut self, handler: impl Fn(R, Vec<Bytes>) -> F + Send + Sync + 'static) -> Self
     where
         R: Request,
@@ -142,7 +141,7 @@ impl Server {
                         );
                         // Its caller takes the handshake for ended, so it must not be evicted any more.
                         let opening = read_opening(&mut connection).await?;
-                        server.serve_connection(&network, connection, opening).await
+                        server.serve_connection(connection, opening).await
                     };
                     connections.spawn(served.map(|ended| {
                         if let Err(error) = ended {
@@ -160,8 +159,7 @@ impl Server {
     }
 
     async fn serve_connection(
-        &self,
-        network: &Network,
+        self: Arc<Self>,
         connection: Connection,
         (purpose, dialled): Opening,
     ) -> io::Result<()> {
@@ -169,7 +167,12 @@ impl Server {
         let refusal = other.map(|own| format!("the address {dialled} leads to another node, {own}"));
         match purpose {
             Purpose::Calls { silence_timeout } => {
-                self.answer_calls(connection, refusal, silence_timeout, &network.silence_timeout).await?
+                let answer = move |request, bulk| {
+                    let server = self.clone();
+                    let refusal = refusal.clone();
+                    async move { server.reply(refusal, request, bulk).await }.boxed()
+                };
+                answer_calls(connection, silence_timeout, Arc::new(answer)).await?
             }
             _ if refusal.is_some() => return Err(invalid(refusal.unwrap_or_default())),
             Purpose::Session => {
@@ -185,50 +188,23 @@ impl Server {
         Ok(())
     }
 
-    async fn reply(&self, name: &str, request: &[u8], bulk: Vec<Bytes>) -> io::Result<(Bytes, Vec<Bytes>)> {
-        self.handlers.get(name).ok_or_else(|| invalid("no such request here"))?(request, bulk)?.await
-    }
-
-    /// Answers one call after another. While a handler runs, keep-alives tell the caller that this end lives.
     /// If there is a `refusal`, it is the answer to every call.
-    async fn answer_calls(
+    async fn reply(
         &self,
-        connection: Connection,
         refusal: Option<String>,
-        callers_timeout: Duration,
-        own_timeout: &SilenceTimeout,
-    ) -> io::Result<()> {
-        let Connection { mut reader, mut writer, mut sent, mut received, arrivals, .. } = connection;
-        // A caller keeps a connection that it no longer needs, so it is no fault if one stays idle.
-        while let Ok(next) = timeout(IDLE_TIMEOUT, reader.fill_buf()).await
-            && !next?.is_empty()
-        {
-            let reply = async {
-                let ((name, request), bulk) =
-                    rpc::receive::<EncodedRequest>(&mut reader, &mut received, &arrivals, own_timeout)
-                        .await?;
-                if let Some(reason) = &refusal {
-                    return Ok(Err(reason.clone()));
-                }
-                io::Result::Ok(
-                    self.reply(&name, &request, bulk).await.map_err(|error| format!("{name}: {error}")),
-                )
-            };
-            let keep_alive = async {
-                sleep(callers_timeout / 4).await;
-                while rpc::keep_alive(&mut writer).await.is_ok() {
-                    sleep(callers_timeout / 4).await;
-                }
-                std::future::pending().await
-            };
-            let reply = tokio::select! { biased; reply = reply => reply?, never = keep_alive => never };
-            let (answer, bulk): (EncodedResponse, _) = match reply {
-                Ok((response, bulk)) => (Ok(response), bulk),
-                Err(reason) => (Err(reason), Vec::new()),
-            };
-            rpc::send(&mut writer, &mut sent, answer, &bulk).await?;
+        (name, request): EncodedRequest,
+        bulk: Vec<Bytes>,
+    ) -> (EncodedResponse, Vec<Bytes>) {
+        if let Some(reason) = refusal {
+            return (Err(reason), Vec::new());
         }
-        Ok(())
+        let reply = async {
+            self.handlers.get(&*name).ok_or_else(|| invalid("no such request here"))?(&request, bulk)?.await
+        };
+        match reply.await {
+            Ok((response, bulk)) => (Ok(response), bulk),
+            Err(error) => (Err(format!("{name}: {error}")), Vec::new()),
+        }
     }
 }
 
@@ -237,14 +213,14 @@ mod tests {
     use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
     use futures::future::{join_all, try_join_all};
-    use tokio::io::AsyncWriteExt;
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
     use tokio::task::{unconstrained, yield_now};
     use tokio::time::{Instant, advance};
 
     use super::*;
     use crate::pipes::Pipes;
     use crate::sockets::{BACKLOG, Sockets, Tcp};
-    use crate::{Client, Secret};
+    use crate::{Client, Network, Secret};
 
     const TIMEOUT: Duration = Duration::from_secs(3);
 

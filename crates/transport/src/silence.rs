@@ -65,10 +65,16 @@ impl SilenceTimeout {
     ///
     /// It takes many short sleeps, so that a process that was itself paused or starved blames nobody for that time.
     pub async fn elapse(&self) -> io::Error {
+        self.elapse_without(&Arrivals::default()).await
+    }
+
+    /// As [`elapse`](Self::elapse), but begins again whenever there have been `arrivals`.
+    pub async fn elapse_without(&self, arrivals: &Arrivals) -> io::Error {
         let mut sleeps = 0;
         while sleeps < SLEEPS_PER_TIMEOUT * self.stretch.load(Relaxed) {
+            let before = arrivals.count();
             sleep(self.base / SLEEPS_PER_TIMEOUT).await;
-            sleeps += 1;
+            sleeps = if arrivals.count() == before { sleeps + 1 } else { 0 };
         }
         io::ErrorKind::TimedOut.into()
     }
@@ -90,6 +96,10 @@ pub(crate) struct Arrivals(Arc<AtomicU32>);
 impl Arrivals {
     pub fn note(&self) {
         self.0.fetch_add(1, Relaxed);
+    }
+
+    pub fn count(&self) -> u32 {
+        self.0.load(Relaxed)
     }
 
     /// Waits for `read`, which must be what reads the socket. Gives nothing if bytes have come and it still needs more.

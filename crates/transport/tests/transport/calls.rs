@@ -102,7 +102,7 @@ async fn a_call_does_not_wait_for_an_earlier_one() {
 }
 
 #[tokio::test]
-async fn a_call_that_is_given_up_closes_no_connection_but_its_own() {
+async fn a_call_that_is_given_up_closes_no_connection() {
     let server = serve(network()).await;
     let proxy = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = Address::new("127.0.0.1", proxy.local_addr().unwrap().port());
@@ -119,7 +119,7 @@ async fn a_call_that_is_given_up_closes_no_connection_but_its_own() {
     tokio::try_join!(echo(&client, &address), echo(&client, &address)).unwrap();
     assert!(futures::FutureExt::now_or_never(client.call(&address, &Hang)).is_none());
     echo(&client, &address).await.unwrap();
-    assert_eq!(dials.try_iter().count(), 2);
+    assert_eq!(dials.try_iter().count(), 1);
 }
 
 #[tokio::test]

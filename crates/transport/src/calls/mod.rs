@@ -1,0 +1,163 @@
+//! Calls: a typed request and its response, each with any bulk bytes beside it.
+//!
+//! A client has one lasting connection to each peer, and each call is a stream of HTTP/2 on it. Giving a call up resets its
+//! stream and ends its handler. While a call is open the caller sends empty frames, and the server answers them for as long
+//! as it hears any, which is how a caller tells a slow answer from a link that is dead either way.
+
+mod answering;
+mod framed;
+mod line;
+mod stream;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+pub(crate) use self::answering::answer_calls;
+use self::line::Line;
+use crate::frame::{self, invalid};
+use crate::{Address, Network};
+
+/// How long a server waits for a caller's next frame. An idle caller sends one well before.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Calls take turns in pieces of this size, which are still in cache when they are copied.
+const CHUNK: usize = 64 << 10;
+
+const STREAM_WINDOW: u32 = 4 << 20;
+/// The most that HTTP/2 allows, so that a call that is not read holds up no other.
+const CONNECTION_WINDOW: u32 = i32::MAX as u32;
+
+/// Something that one process can ask of another.
+pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Tells this type from the others that a server handles.
+    const NAME: &'static str;
+    /// The answer. If the request can fail, make it a `Result`.
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Every server answers this.
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
+
+impl Request for Ping {
+    const NAME: &str = "ping";
+    type Response = ();
+}
+
+/// A call brought no response. The request may or may not have been carried out.
+#[derive(Debug, thiserror::Error)]
+#[error("no answer from {peer}: {cause}")]
+pub struct CallError {
+    /// Who was called.
+    pub peer: Address,
+    /// What went wrong; `PermissionDenied` if the secrets differ.
+    pub cause: io::Error,
+}
+
+/// A request's name and encoded value.
+pub(crate) type EncodedRequest = (String, Bytes);
+/// A response's encoded value, or why the request was not understood.
+pub(crate) type EncodedResponse = Result<Bytes, String>;
+
+/// Makes calls to any member of the cluster. Clones share their connections.
+///
+/// A call fails when its peer is [silent](Network::with_silence_timeout), never for being slow. Only a
+/// [patient](Self::patient) one is repeated. Dropping its future is safe at any point, and ends its handler.
+#[derive(Clone)]
+pub struct Client {
+    network: Network,
+    lines: Arc<Mutex<BTreeMap<Address, Arc<Line>>>>,
+    is_patient: bool,
+}
+
+impl Client {
+    /// A client with no connections yet.
+    pub fn new(network: Network) -> Self {
+        Self { network, lines: Arc::default(), is_patient: false }
+    }
+
+    /// A clone for requests that may be carried out twice, and whose failure would throw work away. One that meets silence
+    /// is made again on a new connection, since one connection can starve or die alone. It is then made again for as long
+    /// as the [arbiter](Network::set_arbiter) says.
+    pub fn patient(&self) -> Self {
+        Self { is_patient: true, ..self.clone() }
+    }
+
+    /// Sends a request and waits for its response.
+    pub async fn call<R: Request>(&self, peer: &Address, request: &R) -> Result<R::Response, CallError> {
+        Ok(self.call_bulk(peer, request, &[]).await?.0)
+    }
+
+    /// As [`call`](Self::call), with bytes that travel uncopied beside the request and the response.
+    pub async fn call_bulk<R: Request>(
+        &self,
+        peer: &Address,
+        request: &R,
+        bulk: &[Bytes],
+    ) -> Result<(R::Response, Vec<Bytes>), CallError> {
+        let mut silence = Duration::ZERO;
+        loop {
+            let error = match self.call_once(peer, request, bulk).await {
+                Err(error) if self.is_patient && error.cause.kind() == io::ErrorKind::TimedOut => error,
+                outcome => return outcome,
+            };
+            let is_first = silence.is_zero();
+            silence += self.network.silence_timeout();
+            // The arbiter hears of the first silence too.
+            if !self.network.patience.bears(peer, silence).await && !is_first {
+                return Err(error);
+            }
+        }
+    }
+
+    async fn call_once<R: Request>(
+        &self,
+        peer: &Address,
+        request: &R,
+        bulk: &[Bytes],
+    ) -> Result<(R::Response, Vec<Bytes>), CallError> {
+        let call = async {
+            let request = (R::NAME.into(), frame::encode(request)?.into());
+            let (answer, bulk) = self.open_line(peer).await?.call(request, bulk).await?;
+            Ok((frame::decode(&answer.map_err(invalid)?)?, bulk))
+        };
+        call.await.map_err(|cause| CallError { peer: peer.clone(), cause })
+    }
+
+    async fn open_line(&self, peer: &Address) -> io::Result<Arc<Line>> {
+        let began = Instant::now();
+        loop {
+            let line = self.line(peer);
+            match line.open().await {
+                Ok(_) => return Ok(line),
+                // It has joined a dial that was about to fail, and the link may have healed since that began.
+                Err(error)
+                    if error.kind() == io::ErrorKind::TimedOut
+                        && began.elapsed() < self.network.silence_timeout.base / 2 => {}
+                Err(error) => return Err(error),
+            }
+        }
+    }
+
+    fn line(&self, peer: &Address) -> Arc<Line> {
+        let mut lines = self.lines.lock();
+        if let Some(line) = lines.get(peer).filter(|line| !line.is_retired()) {
+            return line.clone();
+        }
+        // A peer that restarts on another port is never called again.
+        lines.retain(|_, line| !line.is_retired());
+        let line = Arc::new(Line::dial(self.network.clone(), peer.clone()));
+        lines.insert(peer.clone(), line.clone());
+        line
+    }
+}
