@@ -23,14 +23,9 @@ impl Progress {
     pub fn count(&self) -> u64 {
         self.0.load(Relaxed)
     }
-
-    /// Notes a step that was taken for the work, outside its scope.
-    pub fn raise(&self) {
-        self.0.fetch_add(1, Relaxed);
-    }
 }
 
 /// Notes a step of the work that is being polled. It does nothing outside a scope.
 pub fn raise() {
-    let _ = CURRENT.try_with(Progress::raise);
+    let _ = CURRENT.try_with(|progress| progress.0.fetch_add(1, Relaxed));
 }

@@ -4,7 +4,8 @@
 //! cargo run --release -p phantom-transport --example calls -- plain|tls
 //! ```
 //!
-//! Processor time and memory are those of both ends together.
+//! Processor time and memory are those of both ends together. The figures for bulk depend on how soon the heap gives pages
+//! back. A node's does as with `MALLOC_MMAP_THRESHOLD_=2097152 MALLOC_TRIM_THRESHOLD_=4194304`.
 
 use std::error::Error;
 use std::time::{Duration, Instant};

@@ -85,20 +85,14 @@ pub(crate) struct Sequence(u32);
 impl Sequence {
     /// As [`write`].
     pub async fn write(&mut self, to: &mut (impl AsyncWrite + Unpin), body: &[u8]) -> io::Result<()> {
-        let prefix = u64::from_le_bytes(prefix(body)) ^ u64::from(self.number_for(body.len())) << 32;
-        to.write_all_buf(&mut bytes::Buf::chain(&prefix.to_le_bytes()[..], body)).await?;
-        self.count(body.len());
-        Ok(())
+        to.write_all_buf(&mut bytes::Buf::chain(&self.prefix(body)[..], body)).await
     }
 
-    /// The prefix of the next frame, whose body is these `parts`. The caller must then write it.
-    pub fn next_prefix(&mut self, parts: &[&[u8]]) -> [u8; PREFIX_BYTES] {
-        let mut sum = phantom_runtime::RunningChecksum::default();
-        parts.iter().for_each(|part| sum.add(part));
-        let len = parts.iter().map(|part| part.len()).sum();
-        let checksum = sum.value() ^ !(len as u32) ^ self.number_for(len);
-        self.count(len);
-        (u64::from(checksum) << 32 | len as u64).to_le_bytes()
+    /// The bytes to send before `body`, which is counted as sent.
+    pub fn prefix(&mut self, body: &[u8]) -> [u8; PREFIX_BYTES] {
+        let prefix = u64::from_le_bytes(prefix(body)) ^ u64::from(self.number_for(body.len())) << 32;
+        self.count(body.len());
+        prefix.to_le_bytes()
     }
 
     /// Appends the body of the next frame, of at most `limit` bytes, to `buffer`.

@@ -170,9 +170,9 @@ impl Server {
                 let answer = move |request, bulk| {
                     let server = self.clone();
                     let refusal = refusal.clone();
-                    async move { server.reply(refusal, request, bulk).await }.boxed()
+                    async move { server.reply(refusal, request, bulk).await }
                 };
-                answer_calls(connection, silence_timeout, Arc::new(answer)).await?
+                return Err(answer_calls(connection, silence_timeout, answer).await);
             }
             _ if refusal.is_some() => return Err(invalid(refusal.unwrap_or_default())),
             Purpose::Session => {

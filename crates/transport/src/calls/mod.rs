@@ -1,15 +1,19 @@
 //! Calls: a typed request and its response, each with any bulk bytes beside it.
 //!
-//! A client has one lasting connection to each peer, and each call is a stream of HTTP/2 on it. Giving a call up resets its
-//! stream and ends its handler. While a call is open the caller sends empty frames, and the server answers them for as long
-//! as it hears any, which is how a caller tells a slow answer from a link that is dead either way.
+//! A client has one lasting connection to each peer, its [`line`], and each call is one of that connection's [`streams`]. Giving a
+//! call up resets its stream, ends its handler, and closes nothing.
+//!
+//! While a call is open the caller sends keep-alives, and the server sends its own for as long as it hears anything. So a link
+//! that is dead one way falls silent both ways, which is how a caller tells it from a slow answer. The server's also carry each
+//! handler's [progress](phantom_runtime::progress), which the caller inherits.
 
 mod answering;
-mod framed;
 mod line;
-mod stream;
+mod message;
+mod streams;
 #[cfg(test)]
 mod tests;
+mod wire;
 
 use std::collections::BTreeMap;
 use std::io;
@@ -29,13 +33,6 @@ use crate::{Address, Network};
 
 /// How long a server waits for a caller's next frame. An idle caller sends one well before.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
-
-/// Calls take turns in pieces of this size, which are still in cache when they are copied.
-const CHUNK: usize = 64 << 10;
-
-const STREAM_WINDOW: u32 = 4 << 20;
-/// The most that HTTP/2 allows, so that a call that is not read holds up no other.
-const CONNECTION_WINDOW: u32 = i32::MAX as u32;
 
 /// Something that one process can ask of another.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -138,8 +135,8 @@ impl Client {
         let began = Instant::now();
         loop {
             let line = self.line(peer);
-            match line.open().await {
-                Ok(_) => return Ok(line),
+            match line.dialled().await {
+                Ok(()) => return Ok(line),
                 // It has joined a dial that was about to fail, and the link may have healed since that began.
                 Err(error)
                     if error.kind() == io::ErrorKind::TimedOut

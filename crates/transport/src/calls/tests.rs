@@ -10,6 +10,7 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use super::wire::Frame;
 use super::*;
 use crate::pipes::Pipes;
 use crate::{Connection, Port, Secret, Server, Sockets};
@@ -319,4 +320,69 @@ fn the_same_calls_send_the_same_packets_however_long_they_really_take() {
         })
     };
     assert!(trace(Duration::ZERO) == trace(Duration::from_millis(1100)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_handler_that_panics_fails_only_its_own_call() {
+    let wires = Wires::default();
+    let server = Server::new().handle(|Echo(seconds), bulk| async move {
+        sleep(Duration::from_secs(seconds)).await;
+        assert!(seconds > 1, "this handler panics on purpose");
+        ((), bulk)
+    });
+    let address = wires.serve(server).await;
+    let client = Client::new(wires.network());
+    let (failed, answered) = tokio::join!(client.call(&address, &Echo(1)), client.call(&address, &Echo(2)));
+    assert_eq!(failed.unwrap_err().cause.kind(), io::ErrorKind::ConnectionReset);
+    answered.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_call_that_waits_for_its_turn_on_a_busy_link_inherits_the_links_progress() {
+    let (_wires, client, address) = Wires::with_echo().await;
+    let large = bulk(wire::CHUNK);
+    let progress = Progress::default();
+    let others = join_all((0..2000).map(|_| client.call_bulk(&address, &Ping, &large)));
+    let last = async {
+        sleep(Duration::from_millis(100)).await;
+        timeout(TIMEOUT * 3 / 2, progress.scope(client.call(&address, &Ping))).await.unwrap_err();
+    };
+    tokio::join!(others, last);
+    assert!(progress.count() > 0);
+}
+
+/// The input is the bodies of frames, each after one byte of length. They get true checksums.
+#[test]
+fn fuzzed_requests_are_refused_or_decoded() {
+    let runtime =
+        tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+    let request = Bytes::from(frame::encode(&(1, [Some("two")], BTreeMap::from([("three", 3.0)]))).unwrap());
+    let pieces = message::encode(("name", request), &["abc".into(), Bytes::new(), "d".into()]).unwrap();
+    let others = [Frame::Alive, Frame::Grant(0), Frame::Count(1)].map(|frame| (1, frame));
+    let frames =
+        pieces.into_iter().map(|piece| (1, Frame::Bytes(piece))).chain(others).chain([(2, Frame::Reset)]);
+    let mut example = Vec::new();
+    for (id, frame) in frames {
+        let bytes = if let Frame::Bytes(bytes) = &frame { Some(&bytes[..]) } else { None };
+        for body in [&frame.head(id)[..]].into_iter().chain(bytes) {
+            example.extend([&[body.len() as u8], body].concat());
+        }
+    }
+    phantom_harness::fuzz::fuzz([example], |mut rest| {
+        let mut wire = Vec::new();
+        let mut sent = frame::Sequence::default();
+        while let Some(body) = rest.split_off_first().and_then(|&len| rest.split_off(..len.into())) {
+            wire.extend([&sent.prefix(body), body].concat());
+        }
+        let is_decoded = Arc::new(Mutex::new(false));
+        let note = is_decoded.clone();
+        let answer = move |(_, request): EncodedRequest, bulk| {
+            *note.lock() |= frame::decode::<serde::de::IgnoredAny>(&request).is_ok();
+            std::future::ready((Ok(request), bulk))
+        };
+        let (silent, _open) = duplex(1);
+        let connection = Connection::new((io::Cursor::new(wire).chain(silent), tokio::io::sink()));
+        runtime.block_on(answer_calls(connection, TIMEOUT, answer));
+        *is_decoded.lock()
+    });
 }

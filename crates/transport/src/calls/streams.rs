@@ -1,0 +1,311 @@
+//! The streams of one connection: what each has to send, what has come for it, and whose turn it is. It does no I/O.
+//!
+//! Streams take turns by the chunk. Each may have a [`WINDOW`] of bytes that its reader has not taken, so one that is not read
+//! holds up no other. The caller numbers its streams, and sends their first chunks in that order, which is what opens them.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::future::poll_fn;
+use std::io;
+use std::sync::Arc;
+use std::task::{Context, Poll, Waker};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use phantom_runtime::progress::{self, Progress};
+
+use super::wire::{CHUNK, Frame};
+use crate::frame::invalid;
+
+/// It lets one call move 500 MB/s at a round trip of 2 ms. More would only lengthen the queue that small calls wait in.
+const WINDOW: usize = 1 << 20;
+
+/// The server tells each call's count at least every second tick of the caller. After so many ticks without it, the call waits for the link.
+const TICKS_UNHEARD: u32 = 4;
+
+/// Clones are the same connection's.
+#[derive(Clone)]
+pub(super) struct Streams(Arc<Mutex<State>>);
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum End {
+    Caller,
+    Server,
+}
+
+struct State {
+    end: End,
+    open: BTreeMap<u64, Entry>,
+    last_opened: u64,
+    /// The streams that have bytes to send and credit for them, in the order of their turns. Some may have closed since.
+    turns: VecDeque<u64>,
+    /// These go before any bytes. There are only a few for each stream.
+    urgent: VecDeque<(u64, Frame)>,
+    is_keep_alive_due: bool,
+    writer: Option<Waker>,
+    failure: Option<Arc<io::Error>>,
+}
+
+#[derive(Default)]
+struct Entry {
+    unsent: VecDeque<Bytes>,
+    /// The bytes that have been sent and not granted back.
+    in_flight: usize,
+    /// Whether the other end knows of the stream.
+    is_known: bool,
+    /// Whether its owner has left it to close once all is sent.
+    is_finished: bool,
+    arrived: VecDeque<Bytes>,
+    /// The bytes that have arrived and not been granted back, and how many of those have been read.
+    ungranted: usize,
+    read: usize,
+    owner: Option<Waker>,
+    /// The handler's count: itself at the server, and what was last told of it at the caller.
+    progress: Progress,
+    told: u64,
+    has_advanced: bool,
+    ticks_unheard: u32,
+}
+
+impl Entry {
+    fn can_send(&self) -> bool {
+        !self.unsent.is_empty() && self.in_flight < WINDOW
+    }
+
+    fn advance(&mut self) {
+        self.has_advanced = true;
+        self.owner.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Drop for Entry {
+    fn drop(&mut self) {
+        self.owner.take().into_iter().for_each(Waker::wake);
+    }
+}
+
+impl Streams {
+    pub fn new(end: End) -> Self {
+        Self(Arc::new(Mutex::new(State {
+            end,
+            open: BTreeMap::new(),
+            last_opened: 0,
+            turns: VecDeque::new(),
+            urgent: VecDeque::new(),
+            is_keep_alive_due: false,
+            writer: None,
+            failure: None,
+        })))
+    }
+
+    /// Opens a stream, as the caller, with all that it is to send.
+    pub fn open(&self, pieces: VecDeque<Bytes>) -> Stream {
+        let state = &mut *self.0.lock();
+        state.last_opened += 1;
+        let id = state.last_opened;
+        if state.failure.is_none() {
+            state.open.insert(id, Entry::default());
+            state.send(id, pieces);
+        }
+        Stream { streams: self.clone(), id }
+    }
+
+    pub fn are_idle(&self) -> bool {
+        self.0.lock().open.is_empty()
+    }
+
+    /// Fails every stream, and all that are opened later. What has arrived can still be read. The first cause stands.
+    pub fn fail(&self, cause: io::Error) {
+        let state = &mut *self.0.lock();
+        state.failure.get_or_insert_with(|| cause.into());
+        state.open.retain(|_, entry| !entry.arrived.is_empty());
+    }
+
+    /// Has a sign of life sent. A server's carries the count of each call.
+    pub fn keep_alive(&self) {
+        let state = &mut *self.0.lock();
+        state.is_keep_alive_due = true;
+        state.wake_writer();
+    }
+
+    /// Notes a tick of the caller in which bytes arrived. A call whose count cannot get through inherits that as its progress.
+    pub fn note_link_at_work(&self) {
+        for entry in self.0.lock().open.values_mut() {
+            entry.ticks_unheard += 1;
+            if entry.ticks_unheard > TICKS_UNHEARD {
+                entry.advance();
+            }
+        }
+    }
+
+    /// The next frame to write, and its stream.
+    pub fn poll_frame(&self, context: &mut Context) -> Poll<(u64, Frame)> {
+        let state = &mut *self.0.lock();
+        state.next_frame().map(Poll::Ready).unwrap_or_else(|| {
+            state.writer = Some(context.waker().clone());
+            Poll::Pending
+        })
+    }
+
+    /// Takes in a frame. If it opens a stream, returns that with the count in whose scope it is to be answered.
+    pub fn receive(&self, id: u64, frame: Frame) -> io::Result<Option<(Stream, Progress)>> {
+        let state = &mut *self.0.lock();
+        let opens = state.end == End::Server && id > state.last_opened && matches!(frame, Frame::Bytes(_));
+        if opens {
+            state.last_opened = id;
+            state.open.entry(id).or_default().is_known = true;
+        }
+        // Frames may cross the reset of their stream.
+        let Some(entry) = state.open.get_mut(&id) else { return Ok(None) };
+        entry.ticks_unheard = 0;
+        match frame {
+            Frame::Bytes(bytes) => {
+                entry.ungranted += bytes.len();
+                if entry.ungranted > WINDOW {
+                    return Err(invalid("a call has sent more than its window"));
+                }
+                entry.arrived.push_back(bytes);
+                entry.advance();
+                return Ok(opens.then(|| (Stream { streams: self.clone(), id }, entry.progress.clone())));
+            }
+            Frame::Grant(bytes) => {
+                let had_turn = entry.can_send();
+                entry.in_flight =
+                    entry.in_flight.checked_sub(bytes).ok_or_else(|| invalid("too large a grant"))?;
+                if !had_turn && entry.can_send() {
+                    state.turns.push_back(id);
+                    state.wake_writer();
+                }
+            }
+            Frame::Count(count) if count != entry.told => {
+                entry.told = count;
+                entry.advance();
+            }
+            Frame::Reset => drop(state.open.remove(&id)),
+            Frame::Count(_) | Frame::Alive => {}
+        }
+        Ok(None)
+    }
+}
+
+impl State {
+    fn wake_writer(&mut self) {
+        self.writer.take().into_iter().for_each(Waker::wake);
+    }
+
+    fn send_urgently(&mut self, id: u64, frame: Frame) {
+        self.urgent.push_back((id, frame));
+        self.wake_writer();
+    }
+
+    fn send(&mut self, id: u64, pieces: VecDeque<Bytes>) -> Option<&mut Entry> {
+        self.turns.push_back(id);
+        self.wake_writer();
+        let entry = self.open.get_mut(&id)?;
+        entry.unsent = pieces;
+        Some(entry)
+    }
+
+    fn next_frame(&mut self) -> Option<(u64, Frame)> {
+        if self.urgent.is_empty() && std::mem::take(&mut self.is_keep_alive_due) {
+            self.urgent.push_back((0, Frame::Alive));
+            if self.end == End::Server {
+                let counts = self.open.iter().map(|(&id, entry)| (id, Frame::Count(entry.progress.count())));
+                self.urgent.extend(counts);
+            }
+        }
+        self.urgent.pop_front().or_else(|| self.next_chunk())
+    }
+
+    fn next_chunk(&mut self) -> Option<(u64, Frame)> {
+        let id = std::iter::from_fn(|| self.turns.pop_front()).find(|id| self.open.contains_key(id))?;
+        let entry = self.open.get_mut(&id).expect("it was found");
+        let piece = entry.unsent.front_mut().expect("only a stream with bytes has a turn");
+        let chunk = piece.split_to(piece.len().min(CHUNK).min(WINDOW - entry.in_flight));
+        entry.unsent.pop_front_if(|piece| piece.is_empty());
+        entry.in_flight += chunk.len();
+        entry.is_known = true;
+        if entry.can_send() {
+            self.turns.push_back(id);
+        } else if entry.is_finished && entry.unsent.is_empty() {
+            self.open.remove(&id);
+        }
+        Some((id, Frame::Bytes(chunk)))
+    }
+
+    fn why_closed(&self) -> io::Error {
+        match &self.failure {
+            Some(cause) => io::Error::new(cause.kind(), cause.clone()),
+            None => io::Error::new(io::ErrorKind::ConnectionReset, "the other end has given the call up"),
+        }
+    }
+}
+
+/// One end of one call. Dropping it before its end resets it.
+pub(super) struct Stream {
+    streams: Streams,
+    id: u64,
+}
+
+impl Stream {
+    /// The next bytes. Any sign that the other end advances raises the [progress] meanwhile.
+    pub async fn read(&self) -> io::Result<Bytes> {
+        poll_fn(|context| {
+            let state = &mut *self.streams.0.lock();
+            let Some(entry) = state.open.get_mut(&self.id) else {
+                return Poll::Ready(Err(state.why_closed()));
+            };
+            if std::mem::take(&mut entry.has_advanced) {
+                progress::raise();
+            }
+            let Some(bytes) = entry.arrived.pop_front() else {
+                if state.failure.is_some() {
+                    return Poll::Ready(Err(state.why_closed()));
+                }
+                entry.owner = Some(context.waker().clone());
+                return Poll::Pending;
+            };
+            entry.read += bytes.len();
+            if entry.read >= WINDOW / 4 {
+                let granted = std::mem::take(&mut entry.read);
+                entry.ungranted -= granted;
+                state.send_urgently(self.id, Frame::Grant(granted));
+            }
+            Poll::Ready(Ok(bytes))
+        })
+        .await
+    }
+
+    /// Returns once the other end has reset it, or the connection has failed.
+    pub async fn closed(&self) {
+        poll_fn(|context| {
+            let state = &mut *self.streams.0.lock();
+            let Some(entry) = state.open.get_mut(&self.id) else { return Poll::Ready(()) };
+            entry.owner = Some(context.waker().clone());
+            Poll::Pending
+        })
+        .await
+    }
+
+    /// Ends the server's part. The `pieces` leave as the window allows.
+    pub fn answer(self, pieces: VecDeque<Bytes>) {
+        if let Some(entry) = self.streams.0.lock().send(self.id, pieces) {
+            entry.is_finished = true;
+        }
+    }
+
+    /// Ends the caller's part, once it has the whole answer.
+    pub fn finish(self) {
+        self.streams.0.lock().open.remove(&self.id);
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        let state = &mut *self.streams.0.lock();
+        if state.open.get(&self.id).is_some_and(|entry| !entry.is_finished)
+            && state.open.remove(&self.id).is_some_and(|entry| entry.is_known)
+        {
+            state.send_urgently(self.id, Frame::Reset);
+        }
+    }
+}
