@@ -16,7 +16,7 @@ pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 15
 /// The `cluster.json` in the folder of a local cluster.
 pub const LOCAL_CLUSTER: Format = Format { name: "local cluster", oldest: 1, current: 3 };
 /// Everything that nodes and coordinators send each other. Both ends must have the same version.
-pub const WIRE: u8 = 20;
+pub const WIRE: u8 = 21;
 
 /// The versions of one stored format that this build can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
