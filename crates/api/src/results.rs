@@ -12,6 +12,9 @@ pub const CHECKSUM_HEADER: &str = "phantom-crc32c";
 pub const NOT_BY_VERTEX: &str = "a result of `rows` has a row for each edge row and none for a vertex, so --ids, --top, --path-to, --with \
     and --join do not apply; fetch all of it with --out or `export`, or narrow the job with `rows_where` and add columns with `values`";
 
+/// How many ids each blob of a part's [`names`](ManifestPart::names) has, but for the last.
+pub const NAMES_A_BLOB: usize = 1 << 15;
+
 /// The blobs that make up one job's result.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Manifest {
@@ -44,9 +47,26 @@ pub struct ManifestPart {
     pub ids: Option<Vec<Blob>>,
     /// The chunks of each vertex column that was asked for.
     pub with: Vec<Vec<Blob>>,
+    /// A series of blobs with the string ids of the vertices that its rows name. Without it, those are sought in all parts' `ids`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub names: Option<Blob>,
+    /// In the place of `with`, if the chunks are too many to list.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub with_series: Option<WithSeries>,
 }
 
-/// Bytes that nodes hold: `GET {holder}/v1/blobs/{name}`.
+/// One shard's chunks of the vertex columns that were asked for.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct WithSeries {
+    /// Says which chunk has each vertex.
+    pub order: Blob,
+    /// A series that has the first chunk of each column, then the second of each, and so on.
+    pub chunks: Blob,
+    /// How many columns there are.
+    pub columns: usize,
+}
+
+/// Bytes that nodes hold: `GET {holder}/v1/blobs/{name}`. A name that ends in `-` before its signature is of a series, and takes a number there.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Blob {
     /// Opaque, and made of letters, digits, `-` and `_`. Before a client sees it, the server appends an
@@ -61,6 +81,18 @@ impl Blob {
     pub fn unsigned_name(&self) -> &str {
         self.name.split('~').next().unwrap_or_default()
     }
+
+    /// The blob with this `number` in a series.
+    pub fn numbered(&self, number: impl std::fmt::Display) -> Self {
+        let (series, signature) = self.name.split_at(self.unsigned_name().len());
+        Self { name: format!("{series}{number}{signature}"), holders: self.holders.clone() }
+    }
+
+    /// An unsigned `name` as that of a series and a number, if it may be that.
+    pub fn in_series(name: &str) -> Option<(&str, &str)> {
+        let series = name.trim_end_matches(|it: char| it.is_ascii_digit());
+        series.ends_with('-').then(|| name.split_at(series.len()))
+    }
 }
 
 impl Manifest {
@@ -68,7 +100,8 @@ impl Manifest {
     pub fn blobs_mut(&mut self) -> impl Iterator<Item = &mut Blob> {
         let of_parts = self.parts.iter_mut().flat_map(|part| {
             let chunks = part.ids.iter_mut().chain(&mut part.with).flatten();
-            [&mut part.output, &mut part.keys].into_iter().chain(chunks)
+            let series = part.with_series.iter_mut().flat_map(|it| [&mut it.order, &mut it.chunks]);
+            [&mut part.output, &mut part.keys].into_iter().chain(chunks).chain(series).chain(&mut part.names)
         });
         of_parts.chain(&mut self.pieces)
     }

@@ -34,6 +34,8 @@ pub enum Key {
     Leading(u32, Object, Ranking),
     /// A blob that was made for a client.
     Cut(u32, CutBlob),
+    /// The blob with this number, of those that were made for a client with the ids that an output names.
+    Names(u32, Object, usize),
     /// Which vertices are in each chunk.
     Order(u32),
     /// The vertices that pass the filter with this digest.

@@ -8,7 +8,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_filter::Verdicts;
 use phantom_format::columns::{Bitmap, Column, Value};
@@ -23,7 +22,7 @@ use crate::allowance::Allowance;
 use crate::cache::Key;
 use crate::context::Context;
 use crate::id_index::IdIndex;
-use crate::reshape::ShardColumn;
+use crate::reshape::Prepared;
 
 /// How many pieces are asked of the disk, or of another node, before the first has come.
 const READ_AT_ONCE: usize = 8;
@@ -196,22 +195,22 @@ impl ShardColumns<'_> {
         self.read(self.snapshot.chunk(chunk, field)).await
     }
 
-    /// Has some properties reshaped side by side, if they need that. Returns those that are damaged, each with the reason.
-    pub async fn prepare(&self, fields: &[usize]) -> Result<BTreeMap<usize, String>, Fault> {
+    /// Has some properties reshaped, if they need that, and keeps them at hand for as long as the outcome is held. Whoever reads
+    /// several chunk by chunk must hold it, or each might push another off the shelf. [`Fault::NoRoom`] says that they do not fit there.
+    pub async fn prepare(&self, fields: &[usize]) -> Result<Prepared, Fault> {
         let fields = if self.snapshot.chunks.is_empty() { &[] } else { fields };
-        let outcomes = join_all(fields.iter().map(|&field| self.node.reshaping.prepare(self.part_of(field))));
-        let mut damaged = BTreeMap::new();
-        for (&field, outcome) in fields.iter().zip(outcomes.await) {
-            match outcome {
-                Err(Fault::Input(reason)) => _ = damaged.insert(field, reason),
-                outcome => outcome?,
-            }
-        }
-        Ok(damaged)
+        self.node.reshaping.prepare(self.snapshot.id, self.route.shard, fields).await
     }
 
-    fn part_of(&self, column: usize) -> ShardColumn {
-        ShardColumn { snapshot: self.snapshot.id, shard: self.route.shard, column }
+    /// For a reader of one property after another, which are ready sooner if they are reshaped side by side.
+    pub async fn look_ahead(&self, fields: &[usize]) -> Result<(), Fault> {
+        if self.node.reshaping.shelf.is_crowded() {
+            return Ok(());
+        }
+        match self.prepare(fields).await {
+            Ok(_) | Err(Fault::NoRoom(_)) => Ok(()),
+            Err(fault) => Err(fault),
+        }
     }
 
     /// All of one property, in index order.
@@ -314,7 +313,7 @@ impl ShardColumns<'_> {
         if let (Series::Body, number) = piece.place()
             && let Some((chunk, column)) = Piece::reshaped_at(number)
         {
-            return self.node.reshaping.chunk(self.part_of(column), chunk).await;
+            return self.node.reshaping.chunk(self.snapshot.id, self.route.shard, column, chunk).await;
         }
         if is_merged(self.snapshot, piece) {
             return Box::pin(self.merged_piece(piece)).await;

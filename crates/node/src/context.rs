@@ -132,7 +132,7 @@ impl Context {
             cache: Cache::new(shares.cache, config.memory),
             timeline_builds: TimelineBuilds::default(),
             backlogs: Backlogs::default(),
-            reshaping: Reshaping::new(shares, workers.threads()),
+            reshaping: Reshaping::new(config.memory, workers.threads()),
             open_loads: OpenLoads::default(),
             open_shards: OpenShards::default(),
             destinations: Destinations::new(&workers),

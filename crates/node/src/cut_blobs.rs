@@ -1,12 +1,12 @@
-//! Makes the [`CutBlob`]s that clients ask for, from the blobs on this node's disk.
+//! Makes the [`CutBlob`]s that clients ask for, from the blobs on this node's disk, and the blobs of a [`NamesSeries`].
 
 use std::sync::Arc;
 
 use bytes::Bytes;
-use phantom_api::{Error, ErrorKind, Result};
+use phantom_api::{Error, ErrorKind, NAMES_A_BLOB, Result};
 use phantom_format::columns::{Bitmap, Column, Kind};
 use phantom_format::graph::{Malformed, Part, Piece, encode_keys};
-use phantom_protocol::{CutBlob, RunId, Snapshot};
+use phantom_protocol::{CutBlob, Fault, NamesSeries, RunId, Snapshot};
 use phantom_runtime::checksum;
 use phantom_runtime::memory::{Precedence, with_room};
 use tokio::sync::Semaphore;
@@ -14,20 +14,62 @@ use tokio::sync::Semaphore;
 use crate::cache::Key;
 use crate::columns::{decode_piece, numbers_of};
 use crate::context::Context;
+use crate::reshape::Derived;
 
 /// Each takes a thread, and a shard's ids in memory that nobody has promised it.
 static TURNS: Semaphore = Semaphore::const_new(2);
 
-/// A cut blob's bytes, and their checksum. A client asks for its size and then for each slice, so it is cached.
+/// A cut blob's bytes, and their checksum.
 pub async fn get(node: &Arc<Context>, blob: CutBlob) -> Result<(Bytes, u32)> {
-    let owner = RunId(blob.whole.object.run);
-    let key = Key::Cut(blob.whole.shard, blob);
+    let make = async {
+        let _turn = TURNS.acquire().await;
+        let made = node.workers.drive_in_spare_memory(Precedence::ForClient, make(node.clone(), blob)).await;
+        made.map_err(|error| ErrorKind::Unavailable.because(error))?
+    };
+    cached(node, RunId(blob.whole.object.run), Key::Cut(blob.whole.shard, blob), make).await
+}
+
+/// The same for the blob with this `number` in a series. A refusal tells the client to seek the ids itself.
+pub async fn names(node: &Arc<Context>, series: NamesSeries, number: usize) -> Result<(Bytes, u32)> {
+    let NamesSeries { snapshot, part } = series;
+    let as_error = |fault| match fault {
+        Fault::NoRoom(_) | Fault::OutOfMemory(_) => ErrorKind::Refused.because(fault),
+        _ => ErrorKind::Unavailable.because(fault),
+    };
+    let make = async {
+        let names = node.reshaping.gather(snapshot, Derived::Names(part.object), part.shard).await;
+        let (names, context) = (names.map_err(as_error)?, node.clone());
+        let encode = async move {
+            let (mut keys, mut ids) = (Vec::new(), Vec::new());
+            let add = |more: &[i64], of_those| {
+                keys.extend(more);
+                ids.push(of_those);
+                Ok(())
+            };
+            names.for_each_name(&context, number * NAMES_A_BLOB..(number + 1) * NAMES_A_BLOB, add).await?;
+            let mut encoded = Column::ints(keys).encode();
+            let bytes: usize = ids.iter().map(Column::memory).sum();
+            with_room(2 * bytes, || Column::concat(Kind::Text, &ids).encode_into(&mut encoded));
+            Ok(encoded)
+        };
+        let _turn = TURNS.acquire().await;
+        let made = node.workers.drive_in_spare_memory(Precedence::ForClient, encode).await;
+        made.map_err(|error| ErrorKind::Refused.because(error))?.map_err(as_error)
+    };
+    cached(node, snapshot, Key::Names(part.shard, part.object, number), make).await
+}
+
+/// A client asks for a blob's size and then for each slice, so what has been made is kept.
+async fn cached(
+    node: &Context,
+    owner: RunId,
+    key: Key,
+    make: impl Future<Output = Result<Vec<u8>>>,
+) -> Result<(Bytes, u32)> {
     if let Some(cached) = node.cache.get(owner, key.clone()) {
         return Ok(Arc::unwrap_or_clone(cached));
     }
-    let _turn = TURNS.acquire().await;
-    let made = node.workers.drive_in_spare_memory(Precedence::ForClient, make(node.clone(), blob)).await;
-    let bytes = Bytes::from(made.map_err(|error| ErrorKind::Unavailable.because(error))??);
+    let bytes = Bytes::from(make.await?);
     let made = (bytes.clone(), checksum(&bytes));
     node.cache.put(owner, key, Arc::new(made.clone()), bytes.len());
     Ok(made)

@@ -20,9 +20,10 @@ use phantom_tables::{ColumnwiseWriter, ParquetWriter, RowGroup};
 
 use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};
-use crate::directory;
+use crate::directory::{Namer, Names};
 use crate::hung_mounts::report_hung_mounts;
 use crate::outlet::{Outlet, Pending};
+use crate::reshape::final_if_no_room;
 use crate::run::Run;
 
 /// A row group ends at so many rows, or once its properties take so many bytes.
@@ -83,7 +84,7 @@ async fn stage(
     *latest_ids = Some((file.shard, ids.clone()));
     let outlet = run.node.destinations.stage(&table.folder, file.shard, run.id.0).await;
     let outlet = outlet.map_err(|error| cannot_write(&shard, table, error))?;
-    let mut rows = Rows { order, table, ids, shard, outlet, latest: None };
+    let mut rows = Rows { order, table, ids, shard: &shard, outlet, latest: None, names: None };
 
     let fields = rows.fields().await?;
     let open = || {
@@ -94,7 +95,7 @@ async fn stage(
     let mut writer = open().map_err(|error| rows.cannot_write(error))?;
     rows.write_all(&mut writer).await?;
     writer.finish().map_err(|error| rows.cannot_write(error))?;
-    rows.outlet.commit().await.map_err(|error| cannot_write(&rows.shard, table, error))
+    rows.outlet.commit().await.map_err(|error| cannot_write(rows.shard, table, error))
 }
 
 /// Stages the file of a shard that has so many `pieces` of a result.
@@ -154,11 +155,13 @@ fn cannot_write(shard: &ShardColumns, table: &ExportTable, error: io::Error) -> 
 struct Rows<'a> {
     order: &'a Export,
     table: &'a ExportTable,
-    shard: ShardColumns<'a>,
+    shard: &'a ShardColumns<'a>,
     ids: Arc<Column>,
     outlet: Outlet,
     /// The result that was read last. Most tables have only one, which is then decoded once.
     latest: Option<Arc<ShardResult>>,
+    /// The same for the string ids that a result names, which are all in memory unless they are long.
+    names: Option<(Object, Namer<'a>, Option<Names>)>,
 }
 
 impl Rows<'_> {
@@ -195,6 +198,10 @@ impl Rows<'_> {
             return Ok(());
         }
 
+        if has_row.count() == 0 {
+            return Ok(());
+        }
+        let _prepared = self.shard.prepare(&plan.properties).await.map_err(final_if_no_room)?;
         let chunks = self.shard.chunks().await?;
         let mut indices = Vec::new();
         let mut properties = vec![Vec::new(); plan.properties.len()];
@@ -303,7 +310,7 @@ impl Rows<'_> {
             let rows = next.iter().map(|&index| result.row_of(index)).collect();
             let taken = ResultColumn { column: stored.column.take_rows(&rows), ..*stored };
             let allowance = if next.len() > 1 { allowance } else { Allowance::UNLIMITED };
-            match directory::show(&self.shard, &self.order.directory, taken, allowance).await {
+            match self.show(result.output, taken, allowance).await {
                 Err(Fault::Input(_)) if next.len() > 1 => at_once = next.len() / 2,
                 shown if rest.is_empty() => return self.write_column(group, shown?).await,
                 shown => {
@@ -311,6 +318,30 @@ impl Rows<'_> {
                     indices = rest;
                 }
             }
+        }
+    }
+
+    async fn show(
+        &mut self,
+        output: Object,
+        taken: ResultColumn,
+        allowance: Allowance,
+    ) -> Result<Column, Fault> {
+        let keys = match &taken.column {
+            Column::Int(keys) if taken.holds_keys && self.shard.snapshot.text_ids => keys,
+            _ => return Ok(taken.column),
+        };
+        let names = match self.names.take().filter(|&(of, ..)| of == output) {
+            Some(names) => names,
+            None => {
+                let namer = Namer::of_results(self.shard, &self.order.directory, [output]).await?;
+                let all = namer.all(Allowance::of(GROUP_PROPERTY_BYTES + 2 * self.ids.memory())).await?;
+                (output, namer, all)
+            }
+        };
+        match self.names.insert(names) {
+            (.., Some(all)) => all.show(keys.iter(), allowance),
+            (_, namer, None) => namer.show(taken, allowance).await,
         }
     }
 
@@ -327,6 +358,6 @@ impl Rows<'_> {
     }
 
     fn cannot_write(&self, error: io::Error) -> Fault {
-        cannot_write(&self.shard, self.table, error)
+        cannot_write(self.shard, self.table, error)
     }
 }

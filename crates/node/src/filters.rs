@@ -125,11 +125,24 @@ async fn evaluate(
         return Ok(Vec::new());
     }
     let mut names = BTreeSet::from_iter(predicates.iter().flat_map(|&(_, names)| names).cloned());
+    let (_, fields) = properties_among(&names, shard.snapshot);
+    let prepared = match shard.prepare(&fields).await {
+        Err(Fault::NoRoom(reason)) if predicates.len() == 1 => return Ok(vec![Err(reason)]),
+        // The columns of fewer filters may fit.
+        Err(Fault::NoRoom(_)) => {
+            let mut verdicts = Vec::new();
+            for half in predicates.chunks(predicates.len().div_ceil(2)) {
+                verdicts.extend(Box::pin(evaluate(shard, half)).await?);
+            }
+            return Ok(verdicts);
+        }
+        prepared => prepared?,
+    };
     let ids = if names.contains("id") { Some(shard.ids().await?) } else { None };
     let chunks = shard.chunks().await?;
     let mut verdicts = vec![Ok(Marks::new(shard.vertices())); predicates.len()];
-    for (field, reason) in shard.prepare(&properties_among(&names, shard.snapshot).1).await? {
-        let damaged = &shard.snapshot.fields[field].name;
+    for (position, reason) in prepared.damaged() {
+        let damaged = &shard.snapshot.fields[fields[position]].name;
         names.remove(damaged);
         let readers = predicates.iter().zip(&mut verdicts).filter(|((_, names), _)| names.contains(damaged));
         readers.for_each(|(_, verdict)| *verdict = Err(reason.clone()));

@@ -92,14 +92,13 @@ use bytes::Bytes;
 use futures::FutureExt;
 use phantom_api::{Blobs, ErrorKind, async_trait};
 use phantom_format::graph::Piece;
-use phantom_protocol::{CutBlob, Fault, RunId, parse_blob_name};
+use phantom_protocol::{ChunkSeries, CutBlob, Fault, NamesSeries, RunId, parse_blob_name};
 use phantom_runtime::{Workers, checksum};
 use phantom_storage::{BlobId, Disk, Store};
 use phantom_transport::{Listener, Network, Server};
 
 pub use crate::context::Config;
 use crate::context::Context;
-use crate::reshape::ShardColumn;
 use crate::session::Ending;
 
 /// A running node. It hands out the [`Blobs`] of results.
@@ -145,7 +144,6 @@ pub async fn start(
             () = upkeep::run(&node) => {}
             () = upkeep::measure_free_space(&node) => {}
             () = memory::release_unwanted_pages(&node) => {}
-            () = reshape::tidy(&node) => {}
             () = node.open_shards.tidy() => {}
             () = upkeep::watch_disk(&node) => {}
         }
@@ -212,12 +210,15 @@ impl Node {
         if let Some(blob) = CutBlob::named(name) {
             return cut_blobs::get(&self.0, blob).await.map(Some);
         }
+        if let Some((series, number)) = NamesSeries::of_blob(name) {
+            return cut_blobs::names(&self.0, series, number).await.map(Some);
+        }
         let BlobId { object, shard, piece } = blob_named(name)?;
         let snapshot = RunId(object.run);
         let Some((chunk, column)) = Piece::reshaped_at(piece).filter(|_| object == snapshot.body()) else {
             return Ok(None);
         };
-        match self.0.reshaping.chunk(ShardColumn { snapshot, shard, column }, chunk).await {
+        match self.0.reshaping.chunk(snapshot, shard, column, chunk).await {
             Ok(bytes) => Ok(Some((bytes.clone(), checksum(&bytes)))),
             Err(fault @ Fault::Input(_)) => Err(ErrorKind::Refused.because(fault)),
             Err(fault) => Err(ErrorKind::Unavailable.because(fault)),
@@ -275,5 +276,7 @@ impl Blobs for Node {
 }
 
 fn blob_named(name: &str) -> phantom_api::Result<BlobId> {
-    parse_blob_name(name).ok_or_else(|| ErrorKind::NotFound.because("there is no such blob"))
+    parse_blob_name(name)
+        .or_else(|| ChunkSeries::chunk_named(name))
+        .ok_or_else(|| ErrorKind::NotFound.because("there is no such blob"))
 }

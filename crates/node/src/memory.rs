@@ -26,7 +26,7 @@ pub fn shed_caches_under_pressure(node: &Arc<Context>) {
     memory::on_pressure(move || {
         if let Some(node) = node.upgrade() {
             node.cache.clear();
-            node.reshaping.shelves.shed();
+            node.reshaping.shelf.shed();
             node.store.clear_cache();
             node.open_loads.shed();
             node.layouts.drop_kept();

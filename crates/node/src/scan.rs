@@ -61,7 +61,7 @@ impl Scan<'_> {
             None => shard.chunks().await?,
         };
         let order = chunks.concat();
-        let mut used = UsedColumns::open(shard, elsewhere, used, names, &order).await?;
+        let mut used = UsedColumns::open(shard, elsewhere, used, names, &order, only.is_none()).await?;
         let mut fields = shard.snapshot.filterable();
         // An expression reads a decimal as its floats and its digits.
         let mut decimals = Vec::new();
@@ -79,8 +79,12 @@ impl Scan<'_> {
             Err(error) => return Ok(Err(Failure::Expression(error))),
         };
         let (properties, fields) = properties_among(names, shard.snapshot);
-        if let Some((_, reason)) = shard.prepare(&fields).await?.pop_first() {
-            return Ok(Err(Failure::Columns(reason)));
+        let prepared = match shard.prepare(&fields).await {
+            Err(Fault::NoRoom(reason)) => return Ok(Err(Failure::Columns(reason))),
+            prepared => prepared?,
+        };
+        if let Some((_, reason)) = prepared.damaged().next() {
+            return Ok(Err(Failure::Columns(reason.clone())));
         }
         for (chunk, indices) in chunks.iter().enumerate() {
             let of_chunk = match only {

@@ -236,7 +236,7 @@ impl Session {
                 for snapshot in objects.iter().filter(|object| object.kind == Kind::Snapshot) {
                     self.node.cache.forget(RunId(snapshot.run));
                     self.node.layouts.drop_kept_of(RunId(snapshot.run));
-                    self.node.reshaping.shelves.forget(RunId(snapshot.run));
+                    self.node.reshaping.shelf.forget(|of| of.0 == snapshot.run);
                 }
                 self.deletions.send(objects).expect("the task that deletes lasts as long as the session");
             }

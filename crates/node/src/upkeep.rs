@@ -87,6 +87,7 @@ pub async fn measure_free_space(node: &Context) {
         drop(call);
         *node.free_space.lock() = free_space;
         free_space.inspect(|free| node.keeping.note_room(free.bytes));
+        node.reshaping.shelf.tidy(free_space.map(|free| free.bytes));
         sleep(FREE_SPACE_INTERVAL).await;
     }
 }

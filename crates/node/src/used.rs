@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
-use crate::directory::Names;
+use crate::directory::{Namer, Names};
 use crate::join::Joined;
 
 /// A stretch holds as many numbers as so many whole columns have, or a window's worth if that is more.
@@ -60,6 +60,9 @@ pub struct UsedColumns<'a> {
     /// The part of the stretch whose keys are in `names`.
     named: Range<usize>,
     names: Names,
+    namer: Namer<'a>,
+    /// The outputs that have a wanted column of keys.
+    with_keys: BTreeSet<Object>,
     /// The bytes of the ids of all keys up to the end of that part.
     spelled: u64,
     /// The id of a vertex that one of the results spells in another way.
@@ -93,13 +96,14 @@ enum Meaning {
 }
 
 impl<'a> UsedColumns<'a> {
-    /// Reads those of the columns that have these `names`.
+    /// Reads those of the columns that have these `names`. The `order` has a few vertices, unless it `is_whole`.
     pub async fn open(
         shard: &'a ShardColumns<'a>,
         elsewhere: &'a Elsewhere,
         used: &[UsedResult],
         names: &'a BTreeSet<String>,
         order: &'a [u32],
+        is_whole: bool,
     ) -> Result<Self, Fault> {
         let mut wanted = BTreeMap::<_, Vec<_>>::new();
         for result in used {
@@ -121,6 +125,8 @@ impl<'a> UsedColumns<'a> {
             numbers: Vec::new(),
             named: 0..0,
             names: Names::none(),
+            namer: Namer::of_few(shard, &elsewhere.directory),
+            with_keys: BTreeSet::new(),
             spelled: 0,
             respelled: None,
             next: 0,
@@ -132,6 +138,9 @@ impl<'a> UsedColumns<'a> {
             columns.respelled = Some(String::from_utf8_lossy(id).into());
         }
         columns.read_stretch().await?;
+        if is_whole {
+            columns.namer = Namer::of_results(shard, &elsewhere.directory, columns.with_keys.clone()).await?;
+        }
         if columns.numbers.iter().any(|numbers| matches!(numbers.meaning, Meaning::Indices | Meaning::Keys)) {
             columns.ids = shard.ids().await?;
         }
@@ -221,6 +230,7 @@ impl<'a> UsedColumns<'a> {
                 let Some(stored) = result.columns.get(at) else { continue };
                 let names_strings = stored.holds_keys && self.shard.snapshot.text_ids;
                 let meaning = if names_strings {
+                    self.with_keys.insert(output);
                     Meaning::Keys
                 } else {
                     stored.precision.map_or(Meaning::Themselves, Meaning::Decimals)
@@ -256,7 +266,7 @@ impl<'a> UsedColumns<'a> {
                 1 => Allowance::UNLIMITED,
                 _ => Allowance::of(FILTER_WINDOW + self.ids.memory()),
             };
-            match Names::find(self.shard, &self.elsewhere.directory, keys, allowance).await {
+            match self.namer.find(keys, allowance).await {
                 Err(Fault::Input(_)) if rows > 1 => rows /= 2,
                 names => {
                     self.names = names?;

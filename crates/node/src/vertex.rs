@@ -13,7 +13,7 @@ use phantom_transport::Server;
 use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
-use crate::directory::Names;
+use crate::directory::Namer;
 use crate::{edges, holders};
 
 /// Adds the handlers through which a coordinator asks this node.
@@ -54,7 +54,7 @@ async fn read(
     };
     let cells = || rows.iter().flatten().flatten();
     let keys = Vec::from_iter(cells().filter_map(key_in).filter(|_| snapshot.text_ids));
-    let names = Names::find(&shard, &directory, keys, allowance).await?;
+    let names = Namer::of_few(&shard, &directory).find(keys, allowance).await?;
     for cell in cells() {
         columns.push(match cell.holds_keys && snapshot.text_ids {
             true => {
@@ -78,8 +78,7 @@ async fn read_properties(
     if properties.is_empty() {
         return Ok(columns);
     }
-    // The first question needs every column at once, and they are ready sooner side by side.
-    shard.prepare(properties).await?;
+    shard.look_ahead(properties).await?;
     let order = shard.order().await?;
     for &field in properties {
         columns.push(shard.property_of(field, &order, &[index], allowance).await?);

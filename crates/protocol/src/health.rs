@@ -26,6 +26,8 @@ pub struct Vitals {
     pub memory: Usage,
     /// The room on its disk, if that is known.
     pub free_space: Option<FreeSpace>,
+    /// The bytes of columns that it had there when that was measured, and that give way to anything else.
+    pub shelved_bytes: u64,
     /// How many bytes of new work the catalogue's tail could take there, if that is known.
     #[serde(default)]
     pub tail_room: Option<u64>,

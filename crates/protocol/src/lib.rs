@@ -22,6 +22,7 @@ mod report;
 mod route;
 mod rows;
 mod segments;
+mod series;
 mod snapshot;
 mod splits;
 mod vertex;
@@ -47,6 +48,7 @@ pub use report::{
 pub use route::{Directory, Route};
 pub use rows::{PARENT_COLUMN, Pick, PickRows, StoredResult};
 pub use segments::SegmentId;
+pub use series::{ChunkSeries, NamesSeries};
 pub use snapshot::{Of, ShardSize, Snapshot, blob_name, parse_blob_name};
 pub use splits::StoredSplit;
 pub use vertex::{FindVertex, ReadVertex};

@@ -1,7 +1,8 @@
-//! Where a snapshot's vertex table is. A node asks the leader when it first needs one of the columns.
+//! Where a snapshot's vertex table and ids are. A node asks the leader when it first needs a column, or the ids that a result names.
 
 use std::sync::Arc;
 
+use phantom_storage::Object;
 use phantom_transport::Address;
 use serde::{Deserialize, Serialize};
 
@@ -10,8 +11,10 @@ use crate::{Route, RunId, Snapshot, StoredSplit};
 /// What a node seeks of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Sought {
-    /// Its [`Sources`].
-    Sources(RunId),
+    /// The [`Sources`] of its body, or of its ids.
+    Sources(Object),
+    /// The holders of one shard's part of an output.
+    Part(Object, u32),
     /// Its splits with these numbers.
     Splits(RunId, Vec<usize>),
 }
@@ -21,6 +24,8 @@ pub enum Sought {
 pub enum Found {
     /// For [`Sought::Sources`].
     Sources(Sources),
+    /// For [`Sought::Part`].
+    Part(Vec<Address>),
     /// For [`Sought::Splits`], in the same order.
     Splits(Vec<HeldSplit>),
     /// The snapshot has been removed, or its load has been stopped.

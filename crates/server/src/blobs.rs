@@ -122,8 +122,12 @@ impl Signer {
             let (subject, expiry) = claim.rsplit_once('~')?;
             let (subject, permit) = subject.rsplit_once('~')?;
             let (blob, reader) = subject.rsplit_once('~')?;
+            let signature = blake3::Hash::from_hex(signature).ok()?;
+            let signs = |name: &str| {
+                signature == blake3::keyed_hash(&self.key, [name, &claim[blob.len()..]].concat().as_bytes())
+            };
             let is_genuine =
-                blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.key, claim.as_bytes());
+                signs(blob) || phantom_api::Blob::in_series(blob).is_some_and(|(series, _)| signs(series));
             // A name from a leader whose clock was far ahead must not be good for that much longer.
             let now = self.now();
             let is_fresh = (now..now + 2 * VALID_FOR).contains(&Duration::from_secs(expiry.parse().ok()?));

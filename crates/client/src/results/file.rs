@@ -11,6 +11,9 @@ use phantom_runtime::private;
 use phantom_tables::ParquetWriter;
 use tempfile::NamedTempFile;
 
+/// The bytes of one column that the writer is given at once. It takes no more than 2 GiB of text.
+const MOST_WRITTEN_AT_ONCE: usize = 64 << 20;
+
 /// Where a result is saved.
 #[derive(Clone, Copy)]
 pub struct Destination<'a> {
@@ -78,10 +81,20 @@ impl ResultFile {
 
     pub async fn append(mut self, columns: Vec<Column>) -> Result<Self> {
         blocking(move || {
-            self.writer.write(columns).map_err(|cause| self.folder.error(cause))?;
+            self.write(columns).map_err(|cause| self.folder.error(cause))?;
             Ok(self)
         })
         .await
+    }
+
+    fn write(&mut self, columns: Vec<Column>) -> io::Result<()> {
+        let rows = columns.first().map_or(0, Column::len);
+        if rows <= 1 || columns.iter().all(|column| column.memory() <= MOST_WRITTEN_AT_ONCE) {
+            return self.writer.write(columns);
+        }
+        [(0, rows / 2), (rows / 2, rows - rows / 2)].into_iter().try_for_each(|(first, count)| {
+            self.write(columns.iter().map(|it| it.slice(first, count)).collect())
+        })
     }
 
     pub async fn commit(self) -> Result<()> {

@@ -1,15 +1,77 @@
 //! Shows vertices' keys as the ids that their user wrote.
 //!
-//! An int64 id is its own key. A string id has a number for a key, and only its shard holds the string.
+//! An int64 id is its own key. A string id has a number for a key, and only its shard holds the string. The nodes
+//! bring each part the strings that it [names](Named). A small result comes with the ids of only its own rows, which have all that it names,
+//! and an [`IdLookup`] finds them there.
 
 use std::collections::{HashMap, HashSet};
 
-use phantom_api::{Manifest, Result};
+use phantom_api::{ErrorKind, Manifest, ManifestPart, NAMES_A_BLOB, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Kind, Value};
 use phantom_format::graph::{ResultColumn, decode_keys};
 
 use super::shard;
 use super::source::{Fetch, damaged};
+
+/// Some of a shard's rows of a job's own columns. Those that name vertices by keys are the ones that the nodes have not named.
+pub struct Named(Vec<ResultColumn>);
+
+impl Named {
+    /// It holds one blob of names at a time, and of the others only what these `values` name.
+    pub async fn fetch(
+        part: &ManifestPart,
+        mut values: Vec<ResultColumn>,
+        fetch: &impl Fetch,
+    ) -> Result<Self> {
+        let Some(series) = &part.names else { return Ok(Self(values)) };
+        let mut wanted = Vec::new();
+        for values in values.iter().filter(|values| values.holds_keys) {
+            wanted.extend(keys_in(&values.column)?.flatten());
+        }
+        wanted.sort_unstable();
+        wanted.dedup();
+
+        let mut found = ColumnBuilder::new(Kind::Text);
+        let mut number = 0;
+        while found.len() < wanted.len() {
+            let blob = match fetch.fetch(&series.numbered(number)).await {
+                // The nodes' disks are full, and that must not keep anyone from fetching a result.
+                Err(error) if error.kind == ErrorKind::Refused => return Ok(Self(values)),
+                blob => blob?,
+            };
+            let mut rest = &blob[..];
+            let keys = Column::decode_from(&mut rest).map_err(damaged)?;
+            let ids = Column::decode(rest).map_err(damaged)?;
+            if ids.kind() != Kind::Text {
+                return Err(damaged("its ids are not text"));
+            }
+            for (key, id) in keys_in(&keys)?.zip(ids.iter()) {
+                if key.is_some() && key == wanted.get(found.len()).copied() {
+                    found.push(id);
+                }
+            }
+            if keys.len() < NAMES_A_BLOB && found.len() < wanted.len() {
+                return Err(unknown_vertex());
+            }
+            number += 1;
+        }
+        let ids = found.finish();
+        for values in values.iter_mut().filter(|values| values.holds_keys) {
+            let row_of = |key| wanted.partition_point(|&other| other < key) as u32;
+            let shown = ids.take(keys_in(&values.column)?.map(|key| key.map(row_of)));
+            *values = shown.into();
+        }
+        Ok(Self(values))
+    }
+}
+
+fn keys_in(column: &Column) -> Result<impl Iterator<Item = Option<i64>>> {
+    if let Column::Int(keys) = column { Ok(keys.iter()) } else { Err(damaged("its keys are not integers")) }
+}
+
+fn unknown_vertex() -> phantom_api::Error {
+    damaged("it names an unknown vertex")
+}
 
 /// Looks keys up in the shards that hold them, and fetches each shard's ids at most once.
 pub struct IdLookup<'a, F> {
@@ -27,7 +89,7 @@ impl<'a, F: Fetch> IdLookup<'a, F> {
     }
 
     /// A job's own columns, as its user sees them.
-    pub async fn show(&mut self, values: Vec<ResultColumn>) -> Result<Vec<Column>> {
+    pub async fn show(&mut self, Named(values): Named) -> Result<Vec<Column>> {
         let mut shown = Vec::new();
         for ResultColumn { column, holds_keys, .. } in values {
             shown.push(if holds_keys { self.ids(column).await? } else { column });
@@ -36,23 +98,21 @@ impl<'a, F: Fetch> IdLookup<'a, F> {
     }
 
     /// The ids of the vertices with these keys. A NULL stays NULL.
-    pub async fn ids(&mut self, keys: Column) -> Result<Column> {
+    async fn ids(&mut self, keys: Column) -> Result<Column> {
         if self.manifest.parts.iter().all(|part| part.ids.is_none()) {
             return Ok(keys);
         }
-        let Column::Int(keys) = keys else { return Err(damaged("its keys are not integers")) };
-        let missing = keys.iter().flatten().filter(|key| !self.locations.contains_key(key));
+        let missing = keys_in(&keys)?.flatten().filter(|key| !self.locations.contains_key(key));
         self.search(missing.collect()).await?;
         let mut ids = ColumnBuilder::new(Kind::Text);
-        for key in &keys {
+        for key in keys_in(&keys)? {
             ids.push(key.map_or(Ok(Value::Null), |key| self.fetched_id(key))?);
         }
         Ok(ids.finish())
     }
 
     fn fetched_id(&self, key: i64) -> Result<Value<'_>> {
-        let &(shard, index) =
-            self.locations.get(&key).ok_or_else(|| damaged("it names an unknown vertex"))?;
+        let &(shard, index) = self.locations.get(&key).ok_or_else(unknown_vertex)?;
         Ok(self.ids[shard as usize].as_ref().expect("a located key's shard was fetched").get(index as usize))
     }
 
@@ -79,58 +139,5 @@ impl<'a, F: Fetch> IdLookup<'a, F> {
             self.ids[number] = Some(ids);
         }
         Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use phantom_api::{Blob, ManifestPart};
-    use phantom_format::graph::encode_keys;
-
-    use super::*;
-
-    const SHARDS: i64 = 8;
-    const VERTICES_EACH: i64 = 100;
-
-    /// Makes each blob from its name, which is its kind and its shard.
-    struct Shards;
-
-    impl Fetch for Shards {
-        async fn fetch(&self, blob: &Blob) -> Result<Bytes> {
-            let (kind, shard) = blob.name.split_once(' ').unwrap();
-            let first = shard.parse::<i64>().unwrap() * VERTICES_EACH;
-            let keys = Vec::from_iter(first..first + VERTICES_EACH);
-            let ids = Column::texts(keys.iter().map(|key| format!("account-{key}")));
-            Ok(if kind == "keys" { encode_keys(&keys) } else { ids.encode() }.into())
-        }
-    }
-
-    /// An open bug: see `journal/bugs/naming-ids-costs-the-graph.md`.
-    #[tokio::test]
-    #[should_panic = "every id of the graph is held"]
-    async fn naming_a_few_vertices_holds_no_more_than_one_shards_ids() {
-        let part = |shard| {
-            let blob = |kind| Blob { name: format!("{kind} {shard}"), holders: Vec::new() };
-            ManifestPart {
-                output: blob("output"),
-                keys: blob("keys"),
-                ids: Some(vec![blob("ids")]),
-                with: Vec::new(),
-            }
-        };
-        let manifest = Manifest {
-            pieces: Vec::new(),
-            columns: Vec::new(),
-            has_chosen_columns: false,
-            decimals: Default::default(),
-            rows: 0,
-            parts: (0..SHARDS).map(part).collect(),
-        };
-        let mut lookup = IdLookup::new(&manifest, &Shards);
-        let keys = Column::ints((0..SHARDS).map(|shard| shard * VERTICES_EACH).collect());
-        assert_eq!(lookup.ids(keys).await.unwrap().get(1), Value::String(b"account-100"));
-        let held = lookup.ids.iter().flatten().map(Column::len).sum::<usize>() as i64;
-        assert!(held <= VERTICES_EACH + SHARDS, "every id of the graph is held: {held}");
     }
 }

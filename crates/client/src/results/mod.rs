@@ -97,7 +97,8 @@ fn spread(parts: usize) -> impl Iterator<Item = usize> {
 /// A part whose columns are asked first of the holder whose `turn` it is. The manifest names the same one first for many shards.
 fn in_turn(part: &ManifestPart, turn: usize) -> ManifestPart {
     let mut part = part.clone();
-    let blobs = part.with.iter_mut().flatten().filter(|blob| blob.holders.len() > 1);
+    let series = part.with_series.iter_mut().map(|series| &mut series.chunks).chain(&mut part.names);
+    let blobs = part.with.iter_mut().flatten().chain(series).filter(|blob| blob.holders.len() > 1);
     blobs.for_each(|blob| blob.holders.swap(0, turn % 2));
     part
 }
@@ -117,16 +118,13 @@ pub async fn for_each_table<E: From<Error>>(
         .enumerate()
         .map(|(turn, number)| async move {
             let part = &in_turn(&manifest.parts[number], turn);
-            let rows = ShardRows::fetch(part, fetch).await?;
-            let properties = shard::properties(part, &rows.indices, fetch);
-            let (ids, properties) = futures::try_join!(rows.ids(part, fetch), properties)?;
-            Ok::<_, Error>((ids, rows.values, properties))
+            ShardRows::fetch(part, fetch).await?.complete(part, fetch).await
         })
         .buffered(SHARDS_AHEAD);
 
-    while let Some((ids, values, properties)) = shards.try_next().await? {
-        let precisions = Vec::from_iter(values.iter().map(|it| it.precision));
-        let columns = [ids].into_iter().chain(lookup.show(values).await?).chain(properties).collect();
+    while let Some(rows) = shards.try_next().await? {
+        let precisions = rows.precisions.clone();
+        let columns = rows.into_columns(&mut lookup).await?;
         visit(Table::new(manifest, &precisions, with, columns)?).await?;
     }
     Ok(())

@@ -69,7 +69,14 @@ impl<'a, F: Fetch, R: Fn() -> M + Sync, M: Future<Output = Result<Manifest>> + S
         loop {
             let renewal = self.renewal.lock().clone();
             let latest = match renewal.clone() {
-                Some(renewal) => renewal.await?.get(blob.unsigned_name()).cloned().ok_or_else(rerun)?,
+                Some(renewal) => {
+                    let (blobs, name) = (renewal.await?, blob.unsigned_name());
+                    let of_series = || {
+                        Blob::in_series(name)
+                            .and_then(|(series, number)| Some(blobs.get(series)?.numbered(number)))
+                    };
+                    blobs.get(name).cloned().or_else(of_series).ok_or_else(rerun)?
+                }
                 None => blob.clone(),
             };
             // The clock starts after the first renewal, which may have had to wait for a new leader.

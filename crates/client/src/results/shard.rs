@@ -3,10 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use phantom_api::{Blob, ManifestPart, Result};
-use phantom_format::columns::{Column, Value};
+use phantom_api::{Blob, Error, ManifestPart, Result};
+use phantom_format::columns::decimal::Precision;
+use phantom_format::columns::{Column, Kind};
 use phantom_format::graph::{Order, Part, ResultColumn, decode_column};
 
+use super::ids::{IdLookup, Named};
 use super::source::{Fetch, damaged};
 
 /// The rows that a result has in one shard.
@@ -15,6 +17,22 @@ pub struct ShardRows {
     pub indices: Vec<u32>,
     pub keys: Vec<i64>,
     pub values: Vec<ResultColumn>,
+}
+
+/// Such rows, with all that their own shard has for them.
+pub struct CompleteRows {
+    /// One for each of the job's columns.
+    pub precisions: Vec<Option<Precision>>,
+    ids: Column,
+    values: Named,
+    properties: Vec<Column>,
+}
+
+impl CompleteRows {
+    /// `id`, the job's own columns, and the properties.
+    pub async fn into_columns(self, lookup: &mut IdLookup<'_, impl Fetch>) -> Result<Vec<Column>> {
+        Ok([self.ids].into_iter().chain(lookup.show(self.values).await?).chain(self.properties).collect())
+    }
 }
 
 impl ShardRows {
@@ -31,11 +49,22 @@ impl ShardRows {
         Ok(Self { keys: indices.iter().map(|&index| keys[index as usize]).collect(), indices, values })
     }
 
+    pub async fn complete(mut self, part: &ManifestPart, fetch: &impl Fetch) -> Result<CompleteRows> {
+        let precisions = Vec::from_iter(self.values.iter().map(|values| values.precision));
+        let values = Named::fetch(part, std::mem::take(&mut self.values), fetch);
+        let (ids, values, properties) =
+            futures::try_join!(self.ids(part, fetch), values, properties(part, &self.indices, fetch))?;
+        Ok(CompleteRows { precisions, ids, values, properties })
+    }
+
     /// The rows' ids, as their user wrote them.
-    pub async fn ids(&self, part: &ManifestPart, fetch: &impl Fetch) -> Result<Column> {
+    async fn ids(&self, part: &ManifestPart, fetch: &impl Fetch) -> Result<Column> {
         let Some(blobs) = &part.ids else { return Ok(Column::ints(self.keys.clone())) };
+        if self.indices.is_empty() {
+            return Ok(Column::new(Kind::Text));
+        }
         let ids = text_ids(blobs, fetch).await?;
-        if self.indices.last().is_some_and(|&last| last as usize >= ids.len()) {
+        if self.indices.iter().any(|&index| index as usize >= ids.len()) {
             return Err(damaged("a part does not match its ids"));
         }
         Ok(ids.take_rows(&self.indices.clone().into()))
@@ -48,36 +77,50 @@ pub async fn text_ids(blobs: &[Blob], fetch: &impl Fetch) -> Result<Column> {
     decode_column(&fetch.fetch(blob).await?).map_err(damaged)
 }
 
-/// Each of the manifest's property columns, for the vertices at `indices`.
-pub async fn properties(part: &ManifestPart, indices: &[u32], fetch: &impl Fetch) -> Result<Vec<Column>> {
-    try_join_all(part.with.iter().map(|blobs| property(blobs, indices, fetch))).await
+/// Each of the manifest's property columns, for the vertices at `indices`. Only the chunks that hold one of them are fetched.
+async fn properties(part: &ManifestPart, indices: &[u32], fetch: &impl Fetch) -> Result<Vec<Column>> {
+    let (order, columns) = match (&part.with_series, part.with.first()) {
+        (Some(series), _) => (&series.order, series.columns),
+        (None, Some(blobs)) => (blobs.first().ok_or_else(mismatch)?, part.with.len()),
+        (None, None) => return Ok(Vec::new()),
+    };
+    let order = Order::decode(&fetch.fetch(order).await?).map_err(damaged)?;
+    let mut by_chunk = BTreeMap::<usize, (Vec<usize>, Vec<u32>)>::new();
+    for (position, &index) in indices.iter().enumerate() {
+        if let Some((chunk, row)) = order.locate(index as usize) {
+            let (positions, rows) = by_chunk.entry(chunk).or_default();
+            positions.push(position);
+            rows.push(row);
+        }
+    }
+    if by_chunk.is_empty() {
+        // Even a column of NULLs has a kind, which any chunk can tell.
+        by_chunk.entry(0).or_default();
+    }
+    let mut taken_rows = vec![None; indices.len()];
+    for (&position, taken_row) in by_chunk.values().flat_map(|(positions, _)| positions).zip(0..) {
+        taken_rows[position] = Some(taken_row);
+    }
+    let (by_chunk, taken_rows) = (&by_chunk, &taken_rows.into_iter().collect());
+    let property = |column: usize| async move {
+        let mut taken = Vec::<Column>::new();
+        for (&number, (_, rows)) in by_chunk {
+            let blob = match &part.with_series {
+                Some(series) => series.chunks.numbered(number * columns + column),
+                None => part.with[column].get(1 + number).ok_or_else(mismatch)?.clone(),
+            };
+            let chunk = decode_column(&fetch.fetch(&blob).await?).map_err(damaged)?;
+            let is_alike = taken.first().is_none_or(|first| first.kind() == chunk.kind());
+            if !is_alike || rows.iter().any(|&row| row as usize >= chunk.len()) {
+                return Err(mismatch());
+            }
+            taken.push(chunk.take(rows.iter().copied().map(Some)));
+        }
+        Ok(Column::concat(taken[0].kind(), &taken).take_rows(taken_rows))
+    };
+    try_join_all((0..columns).map(property)).await
 }
 
-/// One property of the vertices at `indices`. Only the chunks that hold one of them are fetched.
-async fn property(blobs: &[Blob], indices: &[u32], fetch: &impl Fetch) -> Result<Column> {
-    let mismatch = || damaged("a column does not match its order");
-    let (order, blobs) = blobs.split_first().ok_or_else(mismatch)?;
-    let order = Order::decode(&fetch.fetch(order).await?).map_err(damaged)?;
-    let locations: Vec<_> = indices.iter().map(|&index| order.locate(index as usize)).collect();
-
-    let mut last_rows = BTreeMap::new();
-    for &(chunk, row) in locations.iter().flatten() {
-        last_rows.entry(chunk).and_modify(|last| *last = row.max(*last)).or_insert(row);
-    }
-    // Even a column of NULLs has a kind, which any chunk can tell.
-    let wanted = if last_rows.is_empty() { vec![0] } else { last_rows.keys().copied().collect() };
-    let mut chunks = BTreeMap::new();
-    for number in wanted {
-        let chunk = decode_column(&fetch.fetch(blobs.get(number).ok_or_else(mismatch)?).await?);
-        chunks.insert(number, chunk.map_err(damaged)?);
-    }
-
-    let kind = chunks.values().next().ok_or_else(mismatch)?.kind();
-    let holds = |chunk: &Column, row: u32| chunk.kind() == kind && (row as usize) < chunk.len();
-    if !last_rows.iter().all(|(number, &row)| holds(&chunks[number], row)) {
-        return Err(mismatch());
-    }
-    let value =
-        |location: Option<_>| location.map_or(Value::Null, |(chunk, row)| chunks[&chunk].get(row as usize));
-    Ok(Column::from_values(kind, locations.into_iter().map(value)))
+fn mismatch() -> Error {
+    damaged("a column does not match its order")
 }

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{ErrorKind, Manifest, Result};
-use phantom_format::columns::{Column, ColumnBuilder, Value};
+use phantom_format::columns::decimal::Precision;
+use phantom_format::columns::{Column, ColumnBuilder, Kind, Value};
 use phantom_format::graph::{Ranking, ResultColumn, Standing};
 
 use super::ids::IdLookup;
-use super::shard::{self, ShardRows};
+use super::shard::ShardRows;
 use super::source::{Fetch, SHARDS_AHEAD, damaged};
 use super::table::Table;
 
@@ -101,23 +102,19 @@ pub async fn top(
         }
     }
 
-    let best = best.into_sorted_vec();
-    let values =
-        schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys, precision))| {
-            let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
-            ResultColumn { column, holds_keys, precision }
-        });
-    let values = Vec::from_iter(values);
-    let precisions = Vec::from_iter(values.iter().map(|it| it.precision));
-    let mut lookup = IdLookup::new(manifest, fetch);
-    let mut columns = vec![lookup.ids(Column::ints(best.iter().map(|row| row.key).collect())).await?];
-    columns.extend(lookup.show(values).await?);
-    columns.extend(properties(manifest, fetch, &best).await?);
-    Table::new(manifest, &precisions, with, columns)
+    let schema = schema.unwrap_or_default();
+    let precisions = Vec::from_iter(schema.iter().map(|&(.., precision)| precision));
+    Table::new(manifest, &precisions, with, columns(manifest, fetch, &schema, &best.into_sorted_vec()).await?)
 }
 
-/// Fetches the properties of the `best` rows shard by shard, and puts them back in those rows' order.
-async fn properties(manifest: &Manifest, fetch: &impl Fetch, best: &[Candidate]) -> Result<Vec<Column>> {
+/// Completes the `best` rows shard by shard, and puts them back in their order. The `schema` has each of the job's columns' kind,
+/// whether it holds keys, and its precision.
+async fn columns(
+    manifest: &Manifest,
+    fetch: &impl Fetch,
+    schema: &[(Kind, bool, Option<Precision>)],
+    best: &[Candidate],
+) -> Result<Vec<Column>> {
     let mut positions_by_shard = BTreeMap::<_, Vec<_>>::new();
     for (position, row) in best.iter().enumerate() {
         positions_by_shard.entry(row.shard).or_default().push(position);
@@ -133,12 +130,21 @@ async fn properties(manifest: &Manifest, fetch: &impl Fetch, best: &[Candidate])
 
     let mut shards = stream::iter(positions_by_shard)
         .map(|(shard, positions)| async move {
-            let indices: Vec<_> = positions.into_iter().map(|position| best[position].index).collect();
-            shard::properties(&manifest.parts[shard], &indices, fetch).await
+            let rows = || positions.iter().map(|&position| &best[position]);
+            let values = schema.iter().enumerate().map(|(number, &(kind, holds_keys, precision))| {
+                let column = Column::from_values(kind, rows().map(|row| row.numbers[number].value()));
+                ResultColumn { column, holds_keys, precision }
+            });
+            let (indices, keys) = rows().map(|row| (row.index, row.key)).unzip();
+            ShardRows { indices, keys, values: values.collect() }
+                .complete(&manifest.parts[shard], fetch)
+                .await
         })
         .buffered(SHARDS_AHEAD);
     let mut gathered = Vec::new();
-    while let Some(columns) = shards.try_next().await? {
+    let mut lookup = IdLookup::new(manifest, fetch);
+    while let Some(rows) = shards.try_next().await? {
+        let columns = rows.into_columns(&mut lookup).await?;
         if gathered.is_empty() {
             gathered.extend(columns.iter().map(|column| ColumnBuilder::new(column.kind())));
         }

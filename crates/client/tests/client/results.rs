@@ -64,6 +64,8 @@ fn result(
             keys: blobs.put(format!("keys-{shard}"), encode_keys(&keys)),
             ids: text_ids.then(|| vec![blobs.put(format!("ids-{shard}"), ids)]),
             with: vec![double],
+            names: None,
+            with_series: None,
         });
     }
     let rows = (0..VERTICES).filter(|&key| has_row(key)).count() as u64;

@@ -1,18 +1,19 @@
-//! Tells a node where a snapshot's vertex table is, so that it can reshape a column.
+//! Tells a node where a snapshot's vertex table and ids are, so that it can reshape a column or name a result's vertices.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_protocol::{Found, HeldSplit, Route, RunId, Sought, Sources, StoredSplit};
+use phantom_storage::Object;
 
 use super::Cluster;
 
 /// All nodes ask at once, so a snapshot's routes are told again for so long for each. That is some fifty times what one takes to make.
 const TOLD_FOR_A_ROUTE: Duration = Duration::from_micros(100);
 
-/// The routes that were made last.
+/// Routes that were made lately.
 pub(super) struct ToldRoutes {
-    snapshot: RunId,
+    object: Object,
     routes: Arc<[Route]>,
     until: Duration,
 }
@@ -20,7 +21,11 @@ pub(super) struct ToldRoutes {
 impl Cluster {
     pub(super) fn find(&mut self, sought: &Sought) -> Found {
         let found = match sought {
-            Sought::Sources(snapshot) => self.sources(*snapshot).map(Found::Sources),
+            Sought::Sources(object) => self.sources(*object).map(Found::Sources),
+            Sought::Part(output, shard) => {
+                let holders = self.replication.holders_of_shard(&[*output], *shard).concat();
+                Some(Found::Part(self.members.roster().addresses(&holders)))
+            }
             Sought::Splits(snapshot, numbers) => self.splits(*snapshot, numbers).map(Found::Splits),
         };
         found.unwrap_or(Found::Nothing)
@@ -30,20 +35,22 @@ impl Cluster {
         (split, self.members.roster().addresses(&self.replication.split_holders(&split)))
     }
 
-    fn sources(&mut self, id: RunId) -> Option<Sources> {
-        let snapshot = self.tables.snapshots.get(id)?.shape.clone();
+    fn sources(&mut self, object: Object) -> Option<Sources> {
+        let snapshot = self.tables.snapshots.get(RunId(object.run))?.shape.clone();
         let now = self.cx.now();
-        if let Some(told) = self.told_routes.as_ref().filter(|told| told.snapshot == id && now < told.until) {
+        self.told_routes.retain(|told| now < told.until);
+        if let Some(told) = self.told_routes.iter().find(|told| told.object == object) {
             return Some(Sources { snapshot, routes: told.routes.clone() });
         }
-        let routes = self.routes_to_sources(id)?;
+        let routes = self.routes_to_sources(object)?;
         let until = now + TOLD_FOR_A_ROUTE * routes.len() as u32;
-        self.told_routes = Some(ToldRoutes { snapshot: id, routes: routes.clone(), until });
+        self.told_routes.push(ToldRoutes { object, routes: routes.clone(), until });
         Some(Sources { snapshot, routes })
     }
 
-    fn routes_to_sources(&mut self, id: RunId) -> Option<Arc<[Route]>> {
-        let holders = self.replication.holders(id.body())?;
+    fn routes_to_sources(&mut self, object: Object) -> Option<Arc<[Route]>> {
+        let id = RunId(object.run);
+        let holders = self.replication.holders(object)?;
         let ring = self.members.ring();
         let roster = self.members.roster();
         let replicas = (ring.machines() > 0).then(|| self.replication.replicas(id, &self.members));

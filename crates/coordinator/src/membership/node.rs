@@ -57,6 +57,8 @@ pub(super) struct Node {
     pub memory: Usage,
     /// Its host, and the room on its disk when it last said.
     pub free_space: Option<(String, FreeSpace)>,
+    /// What it would give back of that disk, as of then.
+    pub shelved_bytes: u64,
     /// As it last said, which may be why it is down.
     pub disk: DiskState,
     /// When it was last turned away for that, unless it has joined since.
@@ -105,6 +107,7 @@ impl Node {
         Self {
             process: record.process.clone(),
             free_space: record.room.clone(),
+            shelved_bytes: 0,
             record,
             session: None,
             standing: Standing::Down,

@@ -1,4 +1,4 @@
-//! How much room the disks have for copies.
+//! How much room the disks have for copies. The columns on nodes' shelves count as room, since they give way.
 
 use std::collections::BTreeMap;
 
@@ -27,11 +27,15 @@ impl Roster {
         let mut disks = BTreeMap::new();
         for (id, node) in self.iter().filter(|(_, node)| node.session.is_some()) {
             let Some((host, free)) = &node.free_space else { continue };
-            let (nodes, bytes) = disks.entry((host, free.device)).or_insert((Vec::new(), u64::MAX));
+            let (nodes, bytes, shelved) =
+                disks.entry((host, free.device)).or_insert((Vec::new(), u64::MAX, 0));
             nodes.push(id);
             *bytes = free.bytes.min(*bytes);
+            *shelved += node.shelved_bytes;
         }
-        DiskRoom::new(disks.into_values())
+        DiskRoom::new(
+            disks.into_values().map(|(nodes, bytes, shelved)| (nodes, bytes.saturating_add(shelved))),
+        )
     }
 
     /// The room on the disks that take copies, if half of their nodes have said, and more than one of several.
@@ -47,7 +51,8 @@ impl Roster {
             return None;
         }
         let disks = BTreeMap::from_iter(heard.iter().map(|(host, free)| ((host, free.device), free.bytes)));
-        let bytes = disks.into_values().fold(0, u64::saturating_add);
+        let shelved = storing.iter().map(|node| node.shelved_bytes);
+        let bytes = disks.into_values().chain(shelved).fold(0, u64::saturating_add);
         Some((bytes / heard.len() as u64).saturating_mul(nodes as u64))
     }
 

@@ -31,6 +31,7 @@ impl Membership {
         }
         if let Some((session, free_space)) = node.session.as_ref().zip(vitals.free_space) {
             node.free_space = Some((session.address.host().to_owned(), free_space));
+            node.shelved_bytes = vitals.shelved_bytes;
         }
         self.roster.host_cores = Some(vitals.host_cores).filter(|&cores| cores > 0);
         if let Some(stolen) = vitals.stolen.filter(|_| self.ring.contains(id)) {

@@ -5,10 +5,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use phantom_api::{
     Blob, ErrorKind, ExportRequest, JobId, MAX_BATCH_JOBS, MAX_DESTINATION_BYTES, MAX_EXPORT_COLUMNS,
     MAX_MANIFEST_CHUNKS, Manifest, ManifestPart, NOT_BY_VERTEX, ON_SEVERAL_SNAPSHOTS, Provenance, Result,
+    WithSeries,
 };
 use phantom_format::columns::decimal;
 use phantom_format::graph::Piece;
-use phantom_protocol::{Answer, CutBlob, Route, Snapshot, StoredResult, blob_name};
+use phantom_protocol::{Answer, ChunkSeries, CutBlob, NamesSeries, Route, Snapshot, StoredResult, blob_name};
 use phantom_storage::{BlobId, Object};
 use phantom_transport::Address;
 
@@ -28,6 +29,8 @@ pub const LOST: &str =
 /// A result is small if under one in so many vertices has a row, with a few rows added for what it costs to cut blobs.
 const SMALL_ONE_IN: u64 = 16;
 const FEW_ROWS: u64 = 4096;
+/// A client keeps the ids of so many rows of a small result, to show those that its values name.
+const MOST_IDS_KEPT: u64 = 1 << 18;
 
 /// Whether a job is done, but some part of its result has no whole copy on a node that is up.
 pub fn is_missing(view: View, job: &JobRecord) -> bool {
@@ -140,7 +143,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
 fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
     let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
-    check_chunks(&snapshot, &properties)?;
+    let listed = if can_list_chunks(&snapshot, &properties)? { &properties[..] } else { &[] };
     let holders = |object| view.replication.holders(object).unwrap_or_default();
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
@@ -160,16 +163,33 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
         let cut = |whole| locate(view, CutBlob { whole, part }.name(), nodes.clone());
         let id_piece = |piece| cut(Snapshot::blob(snapshot.id, shard, piece));
         let ids = snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]);
-        Ok(ManifestPart { output: cut(part), keys: id_piece(Piece::KEYS), ids, with: Vec::new() })
+        Ok(ManifestPart {
+            output: cut(part),
+            keys: id_piece(Piece::KEYS),
+            ids,
+            with: Vec::new(),
+            names: None,
+            with_series: None,
+        })
     };
     let part = |shard| {
         let id_piece = |piece| blob(Snapshot::blob(snapshot.id, shard, piece), &of_ids);
         let chunks = |&property| snapshot.column(shard, property).map(|id| blob(id, &of_body)).collect();
+        let series = || {
+            let name = ChunkSeries { snapshot: snapshot.id, shard, columns: properties.clone() }.name();
+            WithSeries {
+                order: blob(Snapshot::blob(snapshot.id, shard, Piece::ORDER), &of_body),
+                chunks: locate(view, name, of_body[shard as usize].clone()),
+                columns: properties.len(),
+            }
+        };
         ManifestPart {
             output: blob(output.blob(shard, 0), &of_output),
             keys: id_piece(Piece::KEYS),
             ids: snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]),
-            with: properties.iter().map(chunks).collect(),
+            with: listed.iter().map(chunks).collect(),
+            with_series: (listed.len() < properties.len()).then(series),
+            names: None,
         }
     };
     let shards = 0..snapshot.shards.len() as u32;
@@ -180,10 +200,16 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
             .iter()
             .zip(&of_ids)
             .all(|(nodes, of_ids)| !nodes.is_empty() && nodes.iter().all(|node| of_ids.contains(node)));
-    let parts = match is_cut || is_small {
+    let mut parts: Vec<_> = match is_cut || is_small {
         true => shards.map(cut_part).collect::<Result<_>>()?,
         false => shards.map(part).collect(),
     };
+    if snapshot.text_ids && !((is_cut || is_small) && answer.rows <= MOST_IDS_KEPT) {
+        for (part, shard) in parts.iter_mut().zip(0..) {
+            let name = NamesSeries { snapshot: snapshot.id, part: output.blob(shard, 0) }.name();
+            part.names = Some(locate(view, name, of_ids[shard as usize].clone()));
+        }
+    }
     let fields = Vec::from_iter(properties.iter().map(|&field| snapshot.fields[field].clone()));
     let decimals = decimal::paired(&fields, &properties).filter(|(.., digits)| digits.is_some());
     let decimals = decimals.map(|(field, ..)| (field.name.clone(), field.precision)).collect();
@@ -214,16 +240,18 @@ fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
     Blob { name, holders: holders.into_iter().map(|node| roster.process(node).url.clone()).collect() }
 }
 
-/// Refuses a manifest that would be too long to put together under the leader's lock.
-fn check_chunks(snapshot: &Snapshot, properties: &[usize]) -> Result<()> {
+/// Whether a manifest with each chunk of some properties is short enough to put together under the leader's lock. The chunks that an
+/// early snapshot stores are no series, so too many of those are refused.
+fn can_list_chunks(snapshot: &Snapshot, properties: &[usize]) -> Result<bool> {
     let shards = 0..snapshot.shards.len() as u32;
     let of_shard = |shard| properties.iter().flat_map(move |&property| snapshot.column(shard, property));
-    if shards.flat_map(of_shard).nth(MAX_MANIFEST_CHUNKS).is_some() {
+    let are_few = shards.flat_map(of_shard).nth(MAX_MANIFEST_CHUNKS).is_none();
+    if !are_few && snapshot.chunks.is_empty() {
         return Err(ErrorKind::Refused.because(format!(
             "those columns are stored in more than {MAX_MANIFEST_CHUNKS} chunks; ask for fewer, or use `phantom export`"
         )));
     }
-    Ok(())
+    Ok(are_few)
 }
 
 /// The jobs that an export names, if its user may read them and they can go into one export.

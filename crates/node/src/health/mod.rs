@@ -79,6 +79,7 @@ impl<'a> Monitor<'a> {
         Vitals {
             memory: self.node.workers.memory_usage(),
             free_space: *self.node.free_space.lock(),
+            shelved_bytes: self.node.reshaping.shelf.room.measured(),
             tail_room: self.node.keeping.room(),
             cores: self.node.workers.usable_cores(),
             stolen: self.last.cores.zip(earlier.cores).and_then(|(now, earlier)| now.stolen_since(earlier)),

@@ -30,7 +30,7 @@ use phantom_storage::Object;
 use self::index::{Index, Key, Place, Unsorted, keys_of, rows_by_owner};
 use crate::allowance::Allowance;
 use crate::columns::{ShardColumns, ShardResult};
-use crate::directory;
+use crate::directory::Namer;
 use crate::local_graph::LocalGraph;
 use crate::run::{Routes, Run};
 use crate::shuffle::shuffle;
@@ -242,8 +242,10 @@ async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]
     let mut columns = Vec::new();
     // A result of an earlier release may lack the last ones. Only the jobs that name those fail.
     let present = wanted.iter().map_while(|&at| stored.columns.get(at));
+    let names_strings = shard.snapshot.text_ids && present.clone().any(|column| column.holds_keys);
+    let namer = Namer::of_results(shard, &result.routes, names_strings.then_some(result.output)).await?;
     for column in present.clone() {
-        columns.push(directory::show(shard, &result.routes, column.clone(), Allowance::UNLIMITED).await?);
+        columns.push(namer.show(column.clone(), Allowance::UNLIMITED).await?);
     }
     let precisions = present.map(|column| column.precision).collect();
     Ok((shard.ids().await?.filter(&stored.has_row), columns, precisions))

@@ -1,99 +1,101 @@
-//! The asker's part in reshaping a column: it has the rows of its shards [pulled](super::pull), and cuts each shard's into chunks.
+//! The asker's part in an exchange: it has the rows of its shards [pulled](super::pull), and cuts those of a column into chunks.
 //!
-//! Whoever wants one shard of a node usually wants the others next, and each pull has to ask every holder. So a node pulls all the
-//! shards that it stores with the same first holder together.
+//! Whoever wants one shard of a node usually wants the others next, and each pull has to ask many holders. So a node pulls all the
+//! shards that it stores with the same first holder together, unless its shelf is crowded.
 
 use std::collections::VecDeque;
-use std::future::ready;
 use std::sync::Arc;
 
 use phantom_format::columns::{Column, Kind};
-use phantom_format::graph::{Order, Piece, decode_column, decode_repeats};
-use phantom_protocol::{Fault, Route, Snapshot, Sources};
+use phantom_format::graph::{Order, Piece, decode_repeats};
+use phantom_protocol::{Fault, Route, RunId, Snapshot, Sources};
 use phantom_runtime::memory::with_room;
 
-use super::pull::{Arrival, pull};
+use super::batch::{Batch, KEPT_AT_ONCE, Lists, Reader};
+use super::grid::Grid;
 use super::repeats::Repeats;
-use super::shelf::{self, Kept, Making, ShelfFile};
-use super::{ShardColumn, mismatch};
+use super::shelf::{self, Item, Making, Stage};
+use super::{Derived, mismatch, pull};
 use crate::context::Context;
 
-/// About how many bytes of rows are read together, and how many of chunks go to the shelf together.
-const KEPT_AT_ONCE: usize = 256 << 10;
-
-/// One shard's chunks of a column, which are encoded.
-pub async fn chunks(node: &Arc<Context>, wanted: ShardColumn) -> Result<Arc<Vec<Kept>>, Fault> {
-    if let Some(making) = node.reshaping.shelves.gathered.of(wanted.snapshot).find(wanted) {
-        return making.await;
+/// All that comes to one shard, as one list. A column's has a batch for each chunk.
+pub async fn gathered(
+    node: &Arc<Context>,
+    snapshot: RunId,
+    derived: Derived,
+    shard: u32,
+) -> Result<Making, Fault> {
+    let wanted = Item { snapshot, derived, stage: Stage::Gathered, number: shard };
+    if let Some(making) = node.reshaping.shelf.find(wanted) {
+        return Ok(making);
     }
     // It must begin even if whoever asks gives up before the leader has answered.
-    let begun = tokio::spawn(begin(node.clone(), wanted)).await;
-    begun.map_err(|error| Fault::Network(None, error.to_string()))??.await
+    let sources = node.reshaping.whereabouts.sources(derived.home(snapshot));
+    let node = node.clone();
+    let begun = tokio::spawn(async move { begin(&node, wanted, sources.await?) });
+    begun.await.map_err(|error| Fault::Network(None, error.to_string()))?
 }
 
-async fn begin(node: Arc<Context>, wanted: ShardColumn) -> Result<Making<Vec<Kept>>, Fault> {
-    let node = &node;
+fn begin(node: &Arc<Context>, wanted: Item, sources: Arc<Sources>) -> Result<Making, Fault> {
     let reshaping = &node.reshaping;
-    let sources = reshaping.whereabouts.sources(wanted.snapshot).await?;
-    let route = sources.routes.get(wanted.shard as usize).ok_or_else(mismatch)?;
+    let route = sources.routes.get(wanted.number as usize).ok_or_else(mismatch)?;
+    let grid = Grid::of(&sources.snapshot, node.config.routing);
+    let group_of = |route: &Route| grid.map(|grid| grid.group_of(route.shard));
     let is_stored_here = |route: &Route| route.sources.contains(&node.config.address);
+    let looks_ahead = is_stored_here(route) && !reshaping.shelf.is_crowded();
     let is_beside = |other: &&Route| {
-        other.shard == wanted.shard
-            || (is_stored_here(route) && is_stored_here(other) && other.sources[0] == route.sources[0])
+        other.shard == route.shard
+            || (looks_ahead
+                && is_stored_here(other)
+                && other.sources[0] == route.sources[0]
+                && group_of(other) == group_of(route))
     };
     let others = sources.routes.iter().filter(is_beside).map(|route| route.shard);
-    let shelf = reshaping.shelves.gathered.of(wanted.snapshot);
     let make = |shards: &[u32]| {
-        let pulling = pull(node.clone(), sources.clone(), shards.to_vec(), wanted.column);
-        let arrivals = shelf::make(node, &reshaping.pull_turns, ready(Ok(())), |()| pulling);
-        let cut_shard = |&shard: &u32| {
-            let (context, file, sources) = (node.clone(), shelf.file.clone(), sources.clone());
-            let work = move |arrivals| cut(context, file, sources, ShardColumn { shard, ..wanted }, arrivals);
-            shelf::make(node, &reshaping.gather_turns, arrivals.outcome.clone(), work)
+        let arrivals = pull::for_shards(node, wanted, sources.clone(), grid, shards);
+        let finish = |(position, &number): (usize, &u32)| {
+            let (context, sources) = (node.clone(), sources.clone());
+            let arrivals = arrivals.clone();
+            let own = async move { Ok(arrivals.await?[position].clone()) };
+            let work = move |own| async move {
+                match wanted.derived {
+                    Derived::Column(column) => {
+                        cut(&context, &sources, Item { number, ..wanted }, column, own).await
+                    }
+                    _ => Ok(vec![own]),
+                }
+            };
+            shelf::make(node, &reshaping.gather_turns, own, work)
         };
-        shards.iter().map(cut_shard).collect()
+        shards.iter().enumerate().map(finish).collect()
     };
-    Ok(shelf.find_or_make(wanted, others, make))
+    Ok(reshaping.shelf.find_or_make(wanted, others, make))
 }
 
 async fn cut(
-    node: Arc<Context>,
-    file: Arc<ShelfFile>,
-    sources: Arc<Sources>,
-    wanted: ShardColumn,
-    arrivals: Arc<Vec<Arrival>>,
-) -> Result<Vec<Kept>, Fault> {
-    let node = &node;
-    let holders = &sources.routes[wanted.shard as usize].sources;
-    let fetch = |piece| node.replicas.fetch(Snapshot::blob(wanted.snapshot, wanted.shard, piece), holders);
+    node: &Context,
+    sources: &Sources,
+    wanted: Item,
+    column: usize,
+    arrivals: Vec<Batch>,
+) -> Result<Lists, Fault> {
+    let lane = node.reshaping.shelf.lane(wanted);
+    let holders = &sources.routes[wanted.number as usize].sources;
+    let fetch = |piece| node.replicas.fetch(Snapshot::blob(wanted.snapshot, wanted.number, piece), holders);
     let lengths = Order::decode_lengths(&fetch(Piece::ORDER).await?)?;
     let mut repeats = Repeats::new(decode_repeats(&fetch(Piece::SPLITS).await?)?);
     let mut chunks = Chunks {
-        kind: sources.snapshot.fields.get(wanted.column).ok_or_else(mismatch)?.kind,
-        lengths: lengths.clone().into(),
+        kind: sources.snapshot.fields.get(column).ok_or_else(mismatch)?.kind,
+        lengths: lengths.into(),
         parts: Vec::new(),
         encoded: Vec::new(),
     };
     let mut kept = Vec::new();
-    let own = Vec::from_iter(arrivals.iter().filter(|arrival| arrival.shard == wanted.shard));
-    let mut left = &own[..];
-    while !left.is_empty() {
-        let mut bytes = 0;
-        let count = left.iter().take_while(|arrival| {
-            bytes += arrival.rows.size();
-            bytes <= KEPT_AT_ONCE
-        });
-        let (some, rest) = left.split_at(count.count().max(1));
-        left = rest;
-        let encoded =
-            shelf::read(node, wanted.snapshot, some.iter().map(|it| it.rows.clone()).collect()).await?;
-        for (Arrival { repeated, .. }, bytes) in some.iter().zip(encoded) {
-            let rows = with_room(bytes.len(), || decode_column(&bytes))?;
-            let new = rows.len().checked_sub(*repeated).ok_or_else(mismatch)?;
-            chunks.add(repeats.set_aside(rows.slice(*repeated, new)))?;
-        }
-        if chunks.encoded.iter().map(Vec::len).sum::<usize>() >= KEPT_AT_ONCE {
-            kept.extend(file.keep(node, std::mem::take(&mut chunks.encoded)).await);
+    let mut reader = Reader::new(node, &arrivals);
+    while let Some([rows]) = reader.next_of().await? {
+        chunks.add(repeats.set_aside(rows))?;
+        if chunks.encoded.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() >= KEPT_AT_ONCE {
+            kept.extend(lane.keep(node, std::mem::take(&mut chunks.encoded)).await?);
         }
     }
     // A shard that has no rows still has a chunk.
@@ -101,9 +103,9 @@ async fn cut(
     if !chunks.lengths.is_empty() {
         return Err(mismatch());
     }
-    kept.extend(file.keep(node, chunks.encoded).await);
-    repeats.fill(node, &file, wanted.snapshot, &lengths, &mut kept).await?;
-    Ok(kept)
+    kept.extend(lane.keep(node, chunks.encoded).await?);
+    repeats.fill(node, &lane, &mut kept).await?;
+    Ok(vec![kept])
 }
 
 /// Cuts rows into chunks as they come.
@@ -113,7 +115,8 @@ struct Chunks {
     lengths: VecDeque<u32>,
     /// What the first of those has.
     parts: Vec<Column>,
-    encoded: Vec<Vec<u8>>,
+    /// The whole ones, each with its number of rows.
+    encoded: Vec<(usize, Vec<u8>)>,
 }
 
 impl Chunks {
@@ -129,7 +132,8 @@ impl Chunks {
             self.lengths.pop_front();
             let parts = std::mem::take(&mut self.parts);
             let bytes: usize = parts.iter().map(Column::memory).sum();
-            self.encoded.push(with_room(2 * bytes, || Column::concat(self.kind, &parts).encode()));
+            let encoded = with_room(2 * bytes, || Column::concat(self.kind, &parts).encode());
+            self.encoded.push((parts.iter().map(Column::len).sum(), encoded));
         }
         if rows.is_empty() { Ok(()) } else { Err(mismatch()) }
     }

@@ -1,111 +1,183 @@
-//! The exchange in reshaping a column: a node pulls the rows of several shards from the holders of all sources.
+//! The calls of an exchange: a node pulls rows from the holders of their sources, or from the relays of a [`Grid`].
 //!
-//! Each holder is asked apart from the others, and its answers are put by as they come. So one that is slow delays only its own
-//! rows. A node has one question at a time for each holder, whatever it pulls, and thus needs only one connection to it.
+//! Each holder is asked apart from the others, and its answers are put by as they come. So one that is slow delays only its own rows.
 
-use std::collections::BTreeMap;
+use std::future::ready;
+use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Weak};
 
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
-use parking_lot::Mutex;
 use phantom_protocol::memory::Shares;
-use phantom_protocol::{Fault, Route, RunId, Sources};
+use phantom_protocol::{Fault, Route, Sources};
 use phantom_storage::Pace;
 use phantom_transport::Address;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
-use super::mismatch;
-use super::scatter::{Pull, Pulled};
-use super::shelf::{Kept, ShelfFile};
+use super::batch::{Batch, Lists};
+use super::grid::Grid;
+use super::room::Lane;
+use super::shelf::{self, Item, Making, Stage};
+use super::supply::{Pull, Pulled};
+use super::{Derived, mismatch};
 use crate::context::Context;
 use crate::holders::{self, ask_holders};
 
-/// How many holders a node has questions for at once.
+/// How many things are pulled at once. One whose holder hangs thus keeps no other waiting.
+pub const PULLED_AT_ONCE: usize = 8;
+/// How many questions are open at once.
 const MOST_ASKED: usize = 64;
 
-/// The answers that are on their way take one part in so many of the slack, and so do those that wait in memory.
+/// The answers that are on their way take one part in so many of the slack.
 const SLACK_ONE_IN: u64 = 8;
 /// More than this on the way would only queue on the link, where it would make holders look late.
-const MOST_ON_THE_WAY: usize = 16 << 20;
+const MOST_ON_THE_WAY: u64 = 16 << 20;
 
 /// The bounds on the size of one answer.
 const SMALLEST_ANSWER: usize = 16 << 10;
 const LARGEST_ANSWER: usize = 2 << 20;
 
-/// What all of a node's pulls share.
-pub struct Asking {
-    /// The turn to ask each holder.
-    holders: Mutex<BTreeMap<Address, Weak<Semaphore>>>,
-    turns: Semaphore,
-    bytes_on_the_way: usize,
-    /// A permit for each byte of answers that may wait in memory. The others go to the disk.
-    room: Arc<Semaphore>,
+/// What a node's pulls share. A pull from relays waits for theirs, and one of names for those of ids. So that no wait is for a turn that
+/// the waiter holds, each of those has turns of its own.
+pub struct Pulling([[Asking; 2]; 2]);
+
+struct Asking {
+    pulls: Arc<Semaphore>,
+    questions: Semaphore,
     /// How quickly other nodes' rows have lately come.
     pace: Pace,
 }
 
-/// Some rows of a shard, as an encoded column.
-pub struct Arrival {
-    pub shard: u32,
-    /// So many of the first have come before, from another holder.
-    pub repeated: usize,
-    pub rows: Kept,
-    _room: Option<OwnedSemaphorePermit>,
+/// Another node's batches are in the bulk, and this one's are on its shelf already.
+enum Rows {
+    Sent(Vec<bytes::Bytes>),
+    Own(Vec<Batch>),
 }
 
-type Answer = (Pulled, Vec<Kept>);
+type Answer = (Pulled, Rows);
 
-impl Asking {
-    pub fn new(shares: Shares) -> Self {
-        let bytes = (shares.slack / SLACK_ONE_IN).min(1 << 30) as usize;
-        Self {
-            holders: Mutex::default(),
-            turns: Semaphore::new(MOST_ASKED),
-            bytes_on_the_way: bytes.min(MOST_ON_THE_WAY),
-            room: Semaphore::new(bytes).into(),
-            pace: Pace::default(),
-        }
+impl Pulling {
+    pub fn new() -> Self {
+        Self([(); 2].map(|()| [Asking::new(), Asking::new()]))
     }
 
-    /// Does `ask` when no other question is open to that `holder`, and not too many to others.
-    async fn in_turn<T>(&self, holder: &Address, ask: impl Future<Output = T>) -> T {
-        let turn = {
-            let mut holders = self.holders.lock();
-            holders.retain(|_, turn| turn.strong_count() > 0);
-            let turn =
-                holders.get(holder).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(1).into());
-            holders.insert(holder.clone(), Arc::downgrade(&turn));
-            turn
-        };
-        let _turns = (turn.acquire().await, self.turns.acquire().await);
+    fn of(&self, derived: Derived, stage: Stage) -> &Asking {
+        let is_of_names = matches!(derived, Derived::Names(_));
+        &self.0[usize::from(is_of_names)][usize::from(matches!(stage, Stage::Relayed(..)))]
+    }
+}
+
+impl Asking {
+    fn new() -> Self {
+        let pulls = Semaphore::new(PULLED_AT_ONCE).into();
+        Self { pulls, questions: Semaphore::new(MOST_ASKED), pace: Pace::default() }
+    }
+
+    /// Does `ask` when not too many other questions are open.
+    async fn in_turn<T>(&self, ask: impl Future<Output = T>) -> T {
+        let _turn = self.questions.acquire().await;
         ask.await
     }
 }
 
-/// All the rows that some `shards` have of a column. Those of each shard are in order.
-pub async fn pull(
-    node: Arc<Context>,
+/// One pull, for the sake of a `wanted` item.
+struct Plan {
+    wanted: Item,
+    /// The stage of the items that are asked for.
+    stage: Stage,
+    /// Their numbers in order, in runs that go to the same holders, each with the shard of which those are the holders.
+    suppliers: Vec<(u32, Vec<u32>)>,
+    lists: Vec<u32>,
+    /// A shard of this node.
+    own: u32,
+}
+
+/// A list for each of some `shards`, which are in one group of any `grid`.
+pub fn for_shards(
+    node: &Arc<Context>,
+    wanted: Item,
     sources: Arc<Sources>,
-    shards: Vec<u32>,
-    column: usize,
-) -> Result<Vec<Arrival>, Fault> {
-    let snapshot = sources.snapshot.id;
-    let routes =
-        Vec::from_iter(sources.routes.iter().filter(|route| sources.snapshot.is_source(route.shard)));
-    let runs = Vec::from_iter(routes.chunk_by(|a, b| a.sources.first() == b.sources.first()));
-    let share = node.reshaping.asking.bytes_on_the_way / runs.len().clamp(1, MOST_ASKED);
-    let enough = share.clamp(SMALLEST_ANSWER, LARGEST_ANSWER);
-    let overflow = &Arc::default();
-    let supply = |run: &[&Route]| {
-        let sources = run.iter().map(|route| route.shard).collect();
-        let pull = Pull { snapshot, column, shards: shards.clone(), sources, after: 0, enough };
-        Supplier { pull, holders: run[0].sources.clone() }.all(&node, overflow)
+    grid: Option<Grid>,
+    shards: &[u32],
+) -> Making {
+    let own = shards[0];
+    let plan = match grid {
+        None => {
+            let suppliers = runs_of_sources(&sources, wanted.derived, 0..sources.routes.len() as u32);
+            Plan { wanted, stage: Stage::Scattered(None), suppliers, lists: shards.to_vec(), own }
+        }
+        Some(grid) => {
+            let to = grid.group_of(own);
+            let has_source =
+                |&from: &u32| grid.shards_of(from).any(|it| is_source(&sources, wanted.derived, it));
+            let suppliers =
+                (0..grid.groups()).filter(has_source).map(|from| (grid.relay(from, to), vec![from]));
+            let lists = shards.iter().map(|shard| shard - grid.shards_of(to).start).collect();
+            Plan { wanted, stage: Stage::Relayed(grid, to), suppliers: suppliers.collect(), lists, own }
+        }
     };
-    let own = runs.partition_point(|run| run[0].shard < shards[0]);
-    Ok(ask_all(runs, own, supply).await?.into_iter().flatten().collect())
+    plan.begin(node, sources)
+}
+
+/// The one list that a relay has to sort.
+pub fn for_relay(
+    node: &Arc<Context>,
+    wanted: Item,
+    grid: Grid,
+    to: u32,
+) -> impl Future<Output = Result<Arc<Lists>, Fault>> + use<> {
+    let node = node.clone();
+    async move {
+        let sources = node.reshaping.whereabouts.sources(wanted.derived.home(wanted.snapshot)).await?;
+        let suppliers = runs_of_sources(&sources, wanted.derived, grid.shards_of(wanted.number));
+        let own = grid.relay(wanted.number, to);
+        let plan = Plan { wanted, stage: Stage::Scattered(Some(grid)), suppliers, lists: vec![to], own };
+        plan.begin(&node, sources).await
+    }
+}
+
+fn is_source(sources: &Sources, derived: Derived, shard: u32) -> bool {
+    !matches!(derived, Derived::Column(_)) || sources.snapshot.is_source(shard)
+}
+
+/// The sources among some `shards`, in runs that have the same first holder. Any node can scatter any source, so any of theirs will do.
+fn runs_of_sources(sources: &Sources, derived: Derived, shards: Range<u32>) -> Vec<(u32, Vec<u32>)> {
+    let shards = Vec::from_iter(shards.filter(|&shard| is_source(sources, derived, shard)));
+    let first_holder = |&shard: &u32| sources.routes[shard as usize].sources.first();
+    shards.chunk_by(|a, b| first_holder(a) == first_holder(b)).map(|run| (run[0], run.to_vec())).collect()
+}
+
+impl Plan {
+    fn begin(self, node: &Arc<Context>, sources: Arc<Sources>) -> Making {
+        let turns = &node.reshaping.pulling.of(self.wanted.derived, self.stage).pulls;
+        let context = node.clone();
+        shelf::make(node, turns, ready(Ok(())), |()| self.pull(context, sources)).outcome
+    }
+
+    async fn pull(self, node: Arc<Context>, sources: Arc<Sources>) -> Result<Lists, Fault> {
+        let Self { wanted, stage, suppliers, lists, own } = self;
+        let Item { snapshot, derived, .. } = wanted;
+        let on_the_way = (Shares::of(node.config.memory).slack / SLACK_ONE_IN).min(MOST_ON_THE_WAY);
+        let share = on_the_way as usize / suppliers.len().clamp(1, MOST_ASKED);
+        let enough = share.clamp(SMALLEST_ANSWER, LARGEST_ANSWER);
+        // Only a column is cut once it has been gathered, and other rows stay as they have come.
+        let are_final = wanted.stage == Stage::Gathered && !matches!(derived, Derived::Column(_));
+        let lane = &if are_final { node.reshaping.shelf.lane(wanted) } else { Arc::default() };
+        let own = suppliers.partition_point(|&(shard, _)| shard < own);
+        let supply = |(shard, numbers): (u32, _)| {
+            let pull = Pull { snapshot, derived, stage, numbers, lists: lists.clone(), after: 0, enough };
+            let holders = sources.routes[shard as usize].sources.clone();
+            Supplier { pull, route: Route { shard, sources: holders, replicas: None } }
+                .all(&node, lane, are_final)
+        };
+        let mut arrivals = vec![Vec::new(); lists.len()];
+        for (position, batch) in ask_all(suppliers, own, supply).await?.into_iter().flatten() {
+            arrivals.get_mut(position).ok_or_else(mismatch)?.push(batch);
+        }
+        Ok(arrivals)
+    }
 }
 
 /// Gives all suppliers' answers in their order. Each node begins with its `own`, or the whole cluster would queue at a few holders.
@@ -120,75 +192,63 @@ async fn ask_all<S, A, F: Future<Output = Result<A, Fault>>>(
     Ok(answers)
 }
 
-/// Consecutive sources that have the same first holder. Any node can scatter any source, so any of their holders will do.
+/// What is still to be pulled from the holders of one shard.
 struct Supplier {
     pull: Pull,
-    holders: Vec<Address>,
+    route: Route,
 }
 
 impl Supplier {
-    async fn all(mut self, node: &Arc<Context>, overflow: &Arc<ShelfFile>) -> Result<Vec<Arrival>, Fault> {
+    /// The batches, each with the position of its list.
+    async fn all(
+        mut self,
+        node: &Arc<Context>,
+        lane: &Arc<Lane>,
+        are_final: bool,
+    ) -> Result<Vec<(usize, Batch)>, Fault> {
+        let asking = node.reshaping.pulling.of(self.pull.derived, self.pull.stage);
         let mut arrivals = Vec::new();
-        loop {
-            let first = self.holders.first().ok_or_else(|| no_holder(self.pull.sources[0]))?.clone();
+        while !self.pull.numbers.is_empty() {
             let asked = async {
-                let (holder, (pulled, rows)) = self.ask(node).await?;
-                Ok::<_, Fault>((holder, pulled, put_by(node, overflow, rows).await))
+                let (holder, (pulled, rows)) = self.ask(node, &asking.pace).await?;
+                let kept = match rows {
+                    Rows::Sent(packed) if are_final => lane.store(node, packed).await?,
+                    Rows::Sent(packed) => lane.put_by(node, packed).await?,
+                    Rows::Own(batches) => batches.into_iter().map(|batch| batch.kept).collect(),
+                };
+                Ok::<_, Fault>((holder, pulled, kept))
             };
-            let (holder, pulled, (rows, mut room)) = node.reshaping.asking.in_turn(&first, asked).await?;
-            let Pulled::Rows { mut repeated, counts, are_last } = pulled else {
+            let (holder, pulled, kept) = asking.in_turn(asked).await?;
+            if pulled.is_not_yet() {
                 // A holder whose disk hangs would never be done, but the leader comes to name it last.
-                self.holders = holders_of(node, self.pull.snapshot, self.pull.sources[0]).await?;
+                let sources = node.reshaping.whereabouts.sources(self.pull.derived.home(self.pull.snapshot));
+                self.route = sources.await?.routes[self.route.shard as usize].clone();
                 continue;
-            };
-            for ((shard, count), rows) in counts.into_iter().zip(rows) {
-                self.pull.after += count.checked_sub(repeated).ok_or_else(mismatch)?;
-                arrivals.push(Arrival { shard, repeated, rows, _room: room.take() });
-                repeated = 0;
             }
-            if are_last {
-                return Ok(arrivals);
+            if pulled.batches.len() != kept.len() || pulled.ended > self.pull.numbers.len() {
+                return Err(mismatch());
             }
-            self.holders.sort_by_key(|other| *other != holder);
+            for ((position, rows, repeated), kept) in pulled.batches.into_iter().zip(kept) {
+                arrivals.push((position, Batch { kept, rows, repeated: repeated.min(rows) }));
+            }
+            self.pull.numbers.drain(..pulled.ended);
+            self.pull.after = pulled.after;
+            self.route.sources.sort_by_key(|other| *other != holder);
         }
+        Ok(arrivals)
     }
 
-    async fn ask(&self, node: &Arc<Context>) -> Result<(Address, Answer), Fault> {
+    async fn ask(&self, node: &Arc<Context>, pace: &Pace) -> Result<(Address, Answer), Fault> {
         let own = &node.config.address;
         let ask = |holder: Address| async move {
             if holder == *own {
-                return self.pull.answer(node).await;
+                return self.pull.answer(node).await.map(|(pulled, batches)| (pulled, Rows::Own(batches)));
             }
             let (pulled, bulk) = holders::call(&node.client.patient(), &holder, &self.pull, &[]).await?;
-            Ok((pulled, bulk.into_iter().map(Kept::InMemory).collect()))
+            Ok((pulled, Rows::Sent(bulk)))
         };
-        let route = Route { shard: self.pull.sources[0], sources: self.holders.clone(), replicas: None };
-        let answer = first_answer(route, own, &node.reshaping.asking.pace, ask).await;
+        let answer = first_answer(self.route.clone(), own, pace, ask).await;
         answer.inspect_err(|_| node.reshaping.whereabouts.doubt())
-    }
-}
-
-async fn holders_of(node: &Context, snapshot: RunId, source: u32) -> Result<Vec<Address>, Fault> {
-    Ok(node.reshaping.whereabouts.sources(snapshot).await?.routes[source as usize].sources.clone())
-}
-
-fn no_holder(source: u32) -> Fault {
-    Fault::Unreadable(format!("no node has shard {source}"))
-}
-
-/// Leaves an answer where it is if there is room for that, and otherwise moves it to the `overflow`.
-async fn put_by(
-    node: &Context,
-    overflow: &Arc<ShelfFile>,
-    rows: Vec<Kept>,
-) -> (Vec<Kept>, Option<OwnedSemaphorePermit>) {
-    let Some(bytes) = rows.iter().map(Kept::in_memory).collect::<Option<Vec<_>>>() else {
-        return (rows, None);
-    };
-    let size = u32::try_from(rows.iter().map(Kept::size).sum::<usize>()).unwrap_or(u32::MAX);
-    match node.reshaping.asking.room.clone().try_acquire_many_owned(size) {
-        Ok(room) => (rows, Some(room)),
-        Err(_) => (overflow.keep(node, bytes).await, None),
     }
 }
 
@@ -209,9 +269,9 @@ async fn first_answer<F: Future<Output = Result<Answer, Fault>> + Send>(
             first_may_answer.fetch_and(first.as_ref() != Some(&holder), Relaxed);
             match outcome? {
                 // That would cut off the rows that are on their way.
-                (Pulled::NotYet, _) if first_may_answer.load(Relaxed) => {}
+                (pulled, _) if pulled.is_not_yet() && first_may_answer.load(Relaxed) => {}
                 answer => {
-                    if holder != *own && matches!(answer, (Pulled::Rows { .. }, _)) {
+                    if holder != *own && !answer.0.is_not_yet() {
                         pace.note_answer(asked_at);
                     }
                     return Ok(vec![(holder, answer)]);
@@ -228,13 +288,14 @@ mod tests {
 
     use futures::FutureExt;
     use futures::future::join_all;
+    use parking_lot::Mutex;
     use tokio::time::sleep;
 
     use super::*;
     use crate::holders::HEAD_START;
 
     fn rows() -> Pulled {
-        Pulled::Rows { repeated: 0, counts: Vec::new(), are_last: false }
+        Pulled { ended: 1, ..Pulled::default() }
     }
 
     fn two_holders() -> (Route, [Address; 3]) {
@@ -251,7 +312,7 @@ mod tests {
         let ask = |holder| {
             let place = usize::from(holder == second);
             *count.lock() += place;
-            sleep(times[place]).map(|()| Ok((rows(), Vec::new())))
+            sleep(times[place]).map(|()| Ok((rows(), Rows::Sent(Vec::new()))))
         };
         for _ in 0..10 {
             first_answer(route.clone(), &own, &pace, ask).await.unwrap();
@@ -270,8 +331,8 @@ mod tests {
         let (route, [own, first, _]) = two_holders();
         let ask = |holder| {
             let (time, pulled) =
-                if holder == first { (5 * HEAD_START, rows()) } else { (HEAD_START / 2, Pulled::NotYet) };
-            sleep(time).map(|()| Ok((pulled, Vec::new())))
+                if holder == first { (5 * HEAD_START, rows()) } else { (HEAD_START / 2, Pulled::default()) };
+            sleep(time).map(|()| Ok((pulled, Rows::Sent(Vec::new()))))
         };
         assert_eq!(first_answer(route, &own, &Pace::default(), ask).await.unwrap().0, first);
     }
@@ -289,27 +350,11 @@ mod tests {
             Ok(holder)
         };
         let pull = async |asker: usize| {
-            let asking = Asking::new(Shares::of(None));
-            let ask = async |holder| asking.in_turn(&Address::new("holder", holder), answer(holder)).await;
+            let asking = Asking::new();
+            let ask = async |holder| asking.in_turn(answer(holder)).await;
             ask_all(Vec::from_iter(0..NODES), asker, &ask).await.unwrap()
         };
         let answers = join_all((0..NODES.into()).map(&pull)).await;
         assert!(answers.into_iter().all(|answers| answers.into_iter().eq(0..NODES)));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slow_holder_has_one_question_at_a_time_and_delays_no_other() {
-        const COLUMNS: u32 = 100;
-        const AN_ANSWER: Duration = Duration::from_millis(10);
-        let asking = &Asking::new(Shares::of(None));
-        let began = Instant::now();
-        let ask = |holder: u16| async move {
-            let time = if holder == 0 { 1000 * AN_ANSWER } else { AN_ANSWER };
-            asking.in_turn(&Address::new("holder", holder), async { sleep(time).await }).await;
-            began.elapsed()
-        };
-        let ends = join_all((0..128).map(|holder| join_all((0..COLUMNS).map(move |_| ask(holder))))).await;
-        assert_eq!(ends[0].iter().max(), Some(&(COLUMNS * 1000 * AN_ANSWER)));
-        assert!(ends[1..].iter().flatten().all(|&end| end <= 3 * COLUMNS * AN_ANSWER));
     }
 }

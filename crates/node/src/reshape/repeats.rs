@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use phantom_format::columns::{Bitmap, Column};
-use phantom_format::graph::decode_column;
-use phantom_protocol::{Fault, RunId};
+use phantom_protocol::Fault;
 
+use super::batch::{Batch, Reader};
 use super::mismatch;
-use super::shelf::{self, Kept, ShelfFile};
+use super::room::Lane;
 use crate::context::Context;
 
 /// Those of a shard's rows that are not the first of their vertex.
@@ -47,28 +47,23 @@ impl Repeats {
         rows.filter(&Bitmap::from_iter(is_first))
     }
 
-    /// Puts their values into the `chunks` of a snapshot, which have these `lengths`.
-    pub async fn fill(
-        self,
-        node: &Context,
-        file: &Arc<ShelfFile>,
-        snapshot: RunId,
-        lengths: &[u32],
-        chunks: &mut [Kept],
-    ) -> Result<(), Fault> {
+    /// Puts their values into the shard's `chunks`.
+    pub async fn fill(self, node: &Context, lane: &Arc<Lane>, chunks: &mut [Batch]) -> Result<(), Fault> {
         let Some(kind) = self.values.first().map(Column::kind) else { return Ok(()) };
         let values = Column::concat(kind, &{ self.values });
         let by_row = BTreeMap::from_iter(self.rows.into_iter().zip(0..));
         let mut start = 0;
-        for (chunk, &length) in chunks.iter_mut().zip(lengths) {
+        for chunk in chunks {
+            let length = chunk.rows as u32;
             let own = by_row.range(start..start + length);
             if own.clone().next().is_some() {
-                let before = decode_column(&shelf::read(node, snapshot, vec![chunk.clone()]).await?[0])?;
+                let [before] =
+                    Reader::new(node, std::slice::from_ref(chunk)).next_of().await?.ok_or_else(mismatch)?;
                 let both =
                     Column::concat(kind, &[before, values.take(own.clone().map(|(_, &value)| Some(value)))]);
                 let mut taken = Vec::from_iter((0..length).map(Some));
                 own.zip(length..).for_each(|((&row, _), place)| taken[(row - start) as usize] = Some(place));
-                *chunk = file.keep(node, vec![both.take(taken).encode()]).await.pop().ok_or_else(mismatch)?;
+                *chunk = lane.keep(node, vec![(chunk.rows, both.take(taken).encode())]).await?.remove(0);
             }
             start += length;
         }

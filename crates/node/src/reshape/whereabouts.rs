@@ -1,4 +1,4 @@
-//! Asks the leader where a snapshot's vertex table is.
+//! Asks the leader where a snapshot's vertex table and ids are.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -7,6 +7,8 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use phantom_protocol::{Fault, Found, HeldSplit, Report, RunId, Sought, Sources};
+use phantom_storage::Object;
+use phantom_transport::Address;
 use tokio::time::Instant;
 
 use crate::questions::Questions;
@@ -25,7 +27,7 @@ pub struct Whereabouts(Mutex<State>);
 #[derive(Default)]
 struct State {
     questions: Questions<Found>,
-    recent: Vec<(RunId, Instant, AskedSources)>,
+    recent: Vec<(Object, Instant, AskedSources)>,
 }
 
 impl Whereabouts {
@@ -39,24 +41,30 @@ impl Whereabouts {
         self.0.lock().questions.hear(found);
     }
 
-    pub fn sources(&self, snapshot: RunId) -> AskedSources {
+    /// The holders of a snapshot's body, or of its ids.
+    pub fn sources(&self, object: Object) -> AskedSources {
         let mut state = self.0.lock();
         state.recent.retain(|(_, asked_at, asked)| still_serves(asked, asked_at.elapsed()));
-        if let Some((.., asked)) = state.recent.iter().find(|&&(of, ..)| of == snapshot) {
+        if let Some((.., asked)) = state.recent.iter().find(|&&(of, ..)| of == object) {
             return asked.clone();
         }
-        let asked = state.ask(Sought::Sources(snapshot)).map(|found| match found? {
+        let asked = state.ask(Sought::Sources(object)).map(|found| match found? {
             Found::Sources(sources) => Ok(Arc::new(sources)),
             _ => Err(gone()),
         });
         let asked = asked.boxed().shared();
-        state.recent.push((snapshot, Instant::now(), asked.clone()));
+        state.recent.push((object, Instant::now(), asked.clone()));
         asked
     }
 
     /// Has the leader asked afresh, because a holder has failed.
     pub fn doubt(&self) {
         self.0.lock().recent.clear();
+    }
+
+    pub async fn holders(&self, output: Object, shard: u32) -> Result<Vec<Address>, Fault> {
+        let asked = self.0.lock().ask(Sought::Part(output, shard));
+        if let Found::Part(holders) = asked.await? { Ok(holders) } else { Err(gone()) }
     }
 
     pub async fn splits(&self, snapshot: RunId, numbers: Vec<usize>) -> Result<Vec<HeldSplit>, Fault> {

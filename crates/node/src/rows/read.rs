@@ -20,7 +20,7 @@ use super::find::Found;
 use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
-use crate::directory;
+use crate::directory::Namer;
 use crate::holders::{self, HEAD_START, ask_holders};
 
 /// Asks for the rows of the vertices at some indices of some shards. The bulk has each shard's encoded columns in turn.
@@ -124,7 +124,7 @@ pub async fn read(node: &Context, request: &PickRows, rows: &[Found]) -> Result<
         let column = Column::concat(first.column.kind(), &pieces).take_rows(&gathered_rows);
         let stored_bytes = column.memory();
         let column = ResultColumn { column, ..*first };
-        let shown = directory::show(&own_shard, &directory, column, Allowance::OF_PICKED_ROWS).await?;
+        let shown = Namer::of_few(&own_shard, &directory).show(column, Allowance::OF_PICKED_ROWS).await?;
         allowance.spend(shown.memory().saturating_sub(stored_bytes))?;
         columns.push(ResultColumn { precision: first.precision, ..shown.into() });
     }
@@ -170,6 +170,9 @@ async fn read_shard(
         columns.push(ResultColumn { column, ..*stored });
     }
     if !stored.properties.is_empty() {
+        if !indices.is_empty() {
+            shard.look_ahead(&stored.properties).await?;
+        }
         let order = shard.order().await?;
         for &field in &stored.properties {
             columns.push(shard.property_of(field, &order, indices, allowance).await?.into());

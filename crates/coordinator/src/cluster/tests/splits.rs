@@ -296,7 +296,7 @@ fn a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its
 #[test]
 fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() {
     let mut rig = Rig::new(4, None);
-    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id());
+    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id().body());
     let ask = |rig: &mut Rig| match rig.cluster.find(&sought) {
         Found::Sources(sources) => sources.routes,
         other => panic!("{other:?}"),

@@ -1,0 +1,151 @@
+//! A holder's part in an exchange: it has a source's rows sorted, or those of a group relayed, and hands them out.
+
+use std::future::ready;
+use std::sync::Arc;
+use std::time::Duration;
+
+use phantom_protocol::{Fault, RunId};
+use phantom_transport::{Request, Server};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use super::batch::{Batch, Lists, Reader, Sorter, numbers_in};
+use super::grid::Grid;
+use super::shelf::{self, Item, Making, Product, Stage};
+use super::{Derived, mismatch, names, pull, room, scatter};
+use crate::context::Context;
+use crate::holders::HEAD_START;
+
+/// A holder that is still at work says so after this long, so that it is not taken for a frozen one.
+const PATIENCE: Duration = HEAD_START.checked_div(2).unwrap();
+
+/// Asks for some lists of some [items](Item): item by item, and in the order of the lists. The answer's bulk has their batches, packed.
+/// Every holder has the same rows in the same order, though not in the same batches.
+#[derive(Serialize, Deserialize)]
+pub struct Pull {
+    pub snapshot: RunId,
+    pub derived: Derived,
+    pub stage: Stage,
+    pub numbers: Vec<u32>,
+    pub lists: Vec<u32>,
+    /// How many of the first item's rows the asker has already.
+    pub after: usize,
+    /// The answer ends once it has this many bytes.
+    pub enough: usize,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Pulled {
+    /// For each batch, the position of its list in the request, how many rows it has, and how many of those the asker has already.
+    pub batches: Vec<(usize, usize, usize)>,
+    /// How many items the asker has in full with these.
+    pub ended: usize,
+    /// How many rows it has of the next.
+    pub after: usize,
+}
+
+impl Pulled {
+    /// Whether the first item is still being made.
+    pub fn is_not_yet(&self) -> bool {
+        self.batches.is_empty() && self.ended == 0
+    }
+}
+
+impl Request for Pull {
+    const NAME: &str = "node.pull_rows";
+    type Response = Result<Pulled, Fault>;
+}
+
+pub fn serve(node: &Arc<Context>, server: Server) -> Server {
+    let node = node.clone();
+    server.handle(move |pull: Pull, _| {
+        let node = node.clone();
+        async move {
+            let answer = async {
+                let (pulled, batches) = pull.answer(&node).await?;
+                Ok((pulled, room::read(&node, &batches).await?))
+            };
+            match answer.await {
+                Ok((pulled, bulk)) => (Ok(pulled), bulk),
+                Err(fault) => (Err(fault), Vec::new()),
+            }
+        }
+    })
+}
+
+impl Pull {
+    pub async fn answer(&self, node: &Arc<Context>) -> Result<(Pulled, Vec<Batch>), Fault> {
+        let Self { snapshot, derived, stage, .. } = *self;
+        // On a crowded shelf a later item would push out the one that is being read.
+        let at_once = if node.reshaping.shelf.is_crowded() { 1 } else { usize::MAX };
+        let begin = |&number| supply(node, Item { snapshot, derived, stage, number });
+        let makings = Vec::from_iter(self.numbers.iter().take(at_once).map(begin));
+        let deadline = Instant::now() + PATIENCE;
+        let mut pulled = Pulled { after: self.after, ..Pulled::default() };
+        let mut chosen = Vec::new();
+        let mut bytes = 0;
+        for making in &makings {
+            let Ok(made) = timeout_at(deadline, making.clone()).await else { break };
+            let made = made?;
+            let mut rows = 0;
+            for (position, &list) in self.lists.iter().enumerate() {
+                for batch in made.get(list as usize).ok_or_else(mismatch)? {
+                    let repeated = pulled.after.saturating_sub(rows);
+                    rows += batch.rows;
+                    if repeated >= batch.rows {
+                        continue;
+                    }
+                    if bytes >= self.enough {
+                        return Ok((pulled, chosen));
+                    }
+                    bytes += batch.kept.size();
+                    pulled.batches.push((position, batch.rows, repeated));
+                    pulled.after = rows;
+                    chosen.push(batch.clone());
+                }
+            }
+            pulled.ended += 1;
+            pulled.after = 0;
+        }
+        Ok((pulled, chosen))
+    }
+}
+
+fn supply(node: &Arc<Context>, item: Item) -> Making {
+    let turns = &node.reshaping.scatter_turns;
+    let context = node.clone();
+    let make = |_: &[u32]| match (item.stage, item.derived) {
+        (Stage::Relayed(grid, to), _) => begin_relay(node, item, grid, to),
+        (_, Derived::Names(output)) => {
+            let input = names::questions_and_ids(node.clone(), item, output);
+            shelf::make(node, turns, input, move |input| names::answer(context, item, input))
+        }
+        _ => shelf::make(node, turns, ready(Ok(())), move |()| scatter::scatter(context, item)),
+    };
+    node.reshaping.shelf.find_or_make(item, [item.number], |numbers| vec![make(numbers)])
+}
+
+fn begin_relay(node: &Arc<Context>, item: Item, grid: Grid, to: u32) -> Product {
+    let arrivals = pull::for_relay(node, item, grid, to);
+    let context = node.clone();
+    let work = move |arrivals| relay(context, item, grid, to, arrivals);
+    shelf::make(node, &node.reshaping.gather_turns, arrivals, work)
+}
+
+async fn relay(
+    node: Arc<Context>,
+    item: Item,
+    grid: Grid,
+    to: u32,
+    arrivals: Arc<Lists>,
+) -> Result<Lists, Fault> {
+    let shards = grid.shards_of(to);
+    let mut sorter = Sorter::new(&node, node.reshaping.shelf.lane(item), shards.len(), None);
+    let mut reader = Reader::new(&node, &arrivals[0]);
+    while let Some(columns) = reader.next().await? {
+        let (destinations, columns) = columns.split_first().ok_or_else(mismatch)?;
+        let lists = numbers_in(destinations)?.iter().map(|&shard| (shard as u32).wrapping_sub(shards.start));
+        sorter.add(&Vec::from_iter(lists), columns).await?;
+    }
+    sorter.finish().await
+}
