@@ -1,7 +1,6 @@
-"""Open bugs in which a cost grows with the wrong thing. Each has its file in `journal/bugs`."""
+"""Costs that must not grow with the wrong thing. Each open bug has its file in `journal/bugs`."""
 
 import contextlib
-import random
 import re
 from collections.abc import Iterator
 from pathlib import Path
@@ -47,19 +46,6 @@ def test_small_vertex_files_are_stored_together(own: phantom.LocalCluster, tmp_p
     assert len(packs) < files / 2
 
 
-@open_bug("wide-columns-outgrow-scratch")
-def test_what_a_users_filter_leaves_on_the_disk_counts_against_her(own: phantom.LocalCluster) -> None:
-    draw = random.Random(1)
-    notes = [draw.randbytes(500).hex() for _ in range(4000)]
-    own.load("noted", EDGES, {"id": range(len(notes)), "note": notes})
-    own.grant("noted", "ann")
-    ann = phantom.connect(own.dir, token=own.issue_token("ann"))
-    ann.graph("noted").cc(where="note = 'none'").wait()
-
-    scratch = sum(size for name, size in open_files(process_of(own)) if name.startswith("scratch-"))
-    assert scratch <= ann.quotas()[0]["used"]["stored_bytes"]
-
-
 @open_bug("nested-case-passes-memory-limit")
 def test_a_nested_case_keeps_within_the_memory_limit(own: phantom.LocalCluster) -> None:
     text = "'" + "x" * 250 + "'"
@@ -92,7 +78,6 @@ def test_more_rings_through_one_hub_take_no_more_searches(own: phantom.LocalClus
     assert supersteps(8000) < 1.5 * supersteps(2000)
 
 
-@open_bug("every-node-dials-every-other")
 def test_a_columns_first_use_does_not_connect_every_node_to_every_other(tmp_path: Path) -> None:
     nodes = 16
     for file in range(4 * nodes):
@@ -110,3 +95,25 @@ def test_a_columns_first_use_does_not_connect_every_node_to_every_other(tmp_path
         new = len(sockets_after(where="risk > 5") - before)
         # A connection has two ends, so this is half of what one from each node to each other takes.
         assert new < nodes * (nodes - 1)
+
+
+@pytest.mark.parametrize("routing", ["grid", "direct"])
+def test_naming_a_results_string_ids_takes_few_connections(tmp_path: Path, routing: str) -> None:
+    nodes, vertices = 16, 20_000
+    parents = {f"account-{child}": f"account-{child // 2}" for child in range(2, vertices)}
+    with phantom.local(nodes, machines=2, threads=1, memory="200MiB", routing=routing) as cluster:
+        graph = cluster.load("tree", {"src": list(parents.values()), "dst": list(parents)})
+        job = graph.bfs(["account-1"], paths=True)
+        job.wait()
+        processes = [Path("/proc", str(node["pid"])) for node in cluster.status()["nodes"]]
+
+        def sockets() -> set[str]:
+            return {name for it in processes for name, _ in open_files(it) if name.startswith("socket:")}
+
+        before = sockets()
+        job.export(tmp_path / "exported")
+        # A connection has two ends, so this is three quarters of one from each node to each other.
+        assert routing == "direct" or len(sockets() - before) < 1.5 * nodes * (nodes - 1)
+        for table in [pq.read_table(tmp_path / "exported"), job.to_arrow()]:
+            shown = {row["id"]: row["parent"] for row in table.to_pylist() if row["distance"]}
+            assert shown == parents

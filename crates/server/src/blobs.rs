@@ -455,6 +455,16 @@ mod tests {
     }
 
     #[test]
+    fn a_signed_series_opens_its_own_blobs_and_a_signed_blob_no_other() {
+        let signer = Signer::new(b"secret");
+        let series = phantom_api::Blob { name: signer.sign("names-1-", &operator()), holders: Vec::new() };
+        assert_eq!(signer.check(&series.numbered(70).name).unwrap().blob, "names-1-70");
+        assert!(signer.check(&series.numbered("7-0").name).is_err());
+        let blob = phantom_api::Blob { name: signer.sign("output-1", &operator()), holders: Vec::new() };
+        assert!(["0", "-0"].iter().all(|more| signer.check(&blob.numbered(more).name).is_err()));
+    }
+
+    #[test]
     fn only_a_fresh_name_signed_with_the_same_secret_is_served() {
         let signer = Signer::new(b"secret");
         let signed = signer.sign("output-1", &operator());

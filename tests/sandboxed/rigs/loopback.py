@@ -24,10 +24,12 @@ class Loopback:
         ports = [f"--http-port={HTTP_PORTS[number]}", f"--port={HTTP_PORTS[number] + 1}"]
         return self._start("coordinator", f"coordinator-{number}", machine, ports)
 
-    def start_node(self, machine: str, coordinators: tuple[int, ...] = (0, 1)) -> subprocess.Popen[bytes]:
+    def start_node(
+        self, machine: str, coordinators: tuple[int, ...] = (0, 1), flags: tuple[str, ...] = ()
+    ) -> subprocess.Popen[bytes]:
         """Its name, and that of its folder in `SCRATCH`, is the machine's."""
         join = [f"--join=127.0.0.1:{HTTP_PORTS[number] + 1}" for number in coordinators]
-        return self._start("node", machine, machine, ["--threads=1", *join])
+        return self._start("node", machine, machine, ["--threads=1", *join, *flags])
 
     def _start(self, role: str, name: str, machine: str, flags: list[str]) -> subprocess.Popen[bytes]:
         place = [f"--name={name}", f"--machine={machine}", f"--dir={SCRATCH / name}"]

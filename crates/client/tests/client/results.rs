@@ -5,7 +5,7 @@ use std::path::Path;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_api::{Blob, ErrorKind, Manifest, ManifestPart, Result};
+use phantom_api::{Blob, ErrorKind, Manifest, ManifestPart, NAMES_A_BLOB, Result, WithSeries};
 use phantom_client::results::{Fetch, Resuming, download, top};
 use phantom_format::columns::{Column, Kind, Value};
 use phantom_format::graph::{Order, Part, Values, build_shards, encode_keys};
@@ -135,6 +135,46 @@ async fn a_component_is_named_by_its_string_id() {
     let folder = tempfile::tempdir().unwrap();
     download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap();
     assert_eq!(read(&folder.path().join("out")), ["v000 v007 0", "v099 v007 198", "v198 v008 -"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn naming_vertices_fetches_no_ids_but_of_the_shards_that_have_a_row() {
+    // The last is in the second blob of names.
+    const LAST: i64 = NAMES_A_BLOB as i64 + 5;
+    let components = |keys: &[i64]| Values::Keys(vec![LAST; keys.len()]);
+    let (mut manifest, mut blobs) = result(Some("component"), true, |key| key == 99, components);
+    for (number, keys) in Vec::from_iter(0..=LAST).chunks(NAMES_A_BLOB).enumerate() {
+        let columns = [Column::ints(keys.into()), Column::texts(keys.iter().map(|&key| name(key)))];
+        blobs.put(format!("names-{number}"), columns.map(|column| column.encode()).concat());
+    }
+    let series = Blob { name: "names-".into(), holders: Vec::new() };
+    manifest.parts.iter_mut().for_each(|part| part.names = Some(series.clone()));
+    // Its signatures are of another period, so every blob is found through a renewal.
+    let fetch = Resuming::new(Expiring(&blobs), || async { Ok(Expiring(&blobs).sign(&manifest)) });
+    let folder = tempfile::tempdir().unwrap();
+    download(&manifest, &with(), &fetch, to(&folder.path().join("out"))).await.unwrap();
+    assert_eq!(read(&folder.path().join("out")), [format!("v099 v{LAST} 198")]);
+    assert_eq!(blobs.fetched.lock().iter().filter(|name| name.starts_with("ids")).count(), 1);
+    let table = top(&manifest, &with(), &fetch, 1, None).await.unwrap();
+    assert_eq!(table.columns[..2], [99, LAST].map(|key| Column::texts([name(key)])));
+}
+
+#[tokio::test]
+async fn chunks_that_are_too_many_to_list_are_fetched_from_a_series() {
+    let (mut manifest, mut blobs) = result(Some("distance"), false, |key| key % 66 == 0, counts);
+    for (shard, part) in manifest.parts.iter_mut().enumerate() {
+        let listed = part.with.remove(0);
+        let chunks = Blob { name: format!("chunks-{shard}-"), holders: Vec::new() };
+        for (number, chunk) in listed[1..].iter().enumerate() {
+            blobs.put(chunks.numbered(2 * number).name, Column::ints(vec![-1]).encode());
+            blobs.put(chunks.numbered(2 * number + 1).name, blobs.stored[&chunk.name].to_vec());
+        }
+        part.with_series = Some(WithSeries { order: listed[0].clone(), chunks, columns: 2 });
+    }
+    let folder = tempfile::tempdir().unwrap();
+    let out = folder.path().join("out");
+    download(&manifest, &["minus", "double"].map(From::from), &blobs, to(&out)).await.unwrap();
+    assert_eq!(read(&out), ["0 0 -1 0", "132 32 -1 264", "198 48 - -", "66 16 -1 132"]);
 }
 
 #[tokio::test]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use phantom_bsp::Buckets;
-use phantom_format::columns::Column;
+use phantom_format::columns::{Bitmap, Column};
 use phantom_protocol::Fault;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::memory::with_room;
@@ -12,6 +12,7 @@ use phantom_runtime::memory::with_room;
 use super::grid::Grid;
 use super::mismatch;
 use super::room::{self, Kept, Lane};
+use super::shelf::Stage;
 use crate::context::Context;
 
 /// How many bytes of rows are sorted at once: one part in so many of the node's slack, within these bounds.
@@ -33,6 +34,11 @@ pub struct Batch {
 
 /// Lists of batches. What is to be pulled has one for each destination, and what has been gathered has only one.
 pub type Lists = Vec<Vec<Batch>>;
+
+/// Shards are dealt into eight pieces. This has a bit for each piece that has one of some `shards`.
+pub fn pieces_of(shards: &[u32]) -> u8 {
+    shards.iter().fold(0, |pieces, shard| pieces | 1 << (shard % u8::BITS))
+}
 
 /// Reads some batches in turn, without their repeated rows.
 pub struct Reader<'a> {
@@ -82,6 +88,8 @@ pub struct Sorter<'a> {
     lane: Arc<Lane>,
     /// With one, a list is for a group, and a row's first column names its shard.
     grid: Option<Grid>,
+    /// The rows of other [pieces](pieces_of) are dropped.
+    pieces: u8,
     sorted_at_once: usize,
     unsorted: Vec<Vec<Column>>,
     unsorted_bytes: usize,
@@ -90,12 +98,14 @@ pub struct Sorter<'a> {
 }
 
 impl<'a> Sorter<'a> {
-    pub fn new(node: &'a Context, lane: Arc<Lane>, destinations: usize, grid: Option<Grid>) -> Self {
+    pub fn new(node: &'a Context, lane: Arc<Lane>, destinations: usize, stage: Stage) -> Self {
+        let grid = if let Stage::Scattered(grid) = stage { grid } else { None };
         let sorted_at_once = Shares::of(node.config.memory).slack / SORTED_ONE_IN;
         Self {
             node,
             lane,
             grid,
+            pieces: if let Stage::Partly(pieces) = stage { pieces } else { u8::MAX },
             sorted_at_once: sorted_at_once.clamp(LEAST_SORTED, MOST_SORTED) as usize,
             unsorted: Vec::new(),
             unsorted_bytes: 0,
@@ -109,10 +119,15 @@ impl<'a> Sorter<'a> {
         let bytes: usize = columns.iter().map(Column::memory).sum();
         let rows_at_once = destinations.len().div_ceil((bytes / self.sorted_at_once).max(1)).max(1);
         for (destinations, first) in destinations.chunks(rows_at_once).zip((0..).step_by(rows_at_once)) {
-            let part = Vec::from_iter(columns.iter().map(|column| column.slice(first, destinations.len())));
+            let mut part = Vec::from_iter(columns.iter().map(|column| column.slice(first, destinations.len())));
+            let is_wanted = |shard: u32| pieces_of(&[shard]) & self.pieces != 0;
+            if self.pieces != u8::MAX {
+                let wanted = Bitmap::matching(destinations, is_wanted);
+                part.iter_mut().for_each(|column| *column = column.filter(&wanted));
+            }
+            self.destinations.extend(destinations.iter().copied().filter(|&shard| is_wanted(shard)));
             self.unsorted_bytes += part.iter().map(Column::memory).sum::<usize>();
             self.unsorted.push(part);
-            self.destinations.extend(destinations);
             if self.unsorted_bytes >= self.sorted_at_once {
                 self.sort().await?;
             }

@@ -13,14 +13,13 @@ use phantom_runtime::memory::with_room;
 use phantom_tables::decode_excerpt;
 
 use super::batch::{Lists, Sorter};
-use super::shelf::{Item, Stage};
+use super::shelf::Item;
 use super::{Derived, mismatch, names};
 use crate::context::Context;
 
 /// The sorter for one source of a snapshot.
 pub fn sorter<'a>(node: &'a Context, source: Item, snapshot: &Snapshot) -> Sorter<'a> {
-    let grid = if let Stage::Scattered(grid) = source.stage { grid } else { None };
-    Sorter::new(node, node.reshaping.shelf.lane(source), snapshot.shards.len(), grid)
+    Sorter::new(node, node.reshaping.shelf.lane(source), snapshot.shards.len(), source.stage)
 }
 
 /// Sorts the rows that a source has stored.

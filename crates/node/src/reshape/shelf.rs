@@ -49,6 +49,8 @@ pub struct Item {
 pub enum Stage {
     /// They are those of one source, by shard or else by the group in a grid.
     Scattered(Option<Grid>),
+    /// The same with no grid, but only for the shards of some [pieces](super::batch::pieces_of), since the shelf is crowded.
+    Partly(u8),
     /// They are those of one group for this other, by its shards.
     Relayed(Grid, u32),
     /// They are all those of one shard.

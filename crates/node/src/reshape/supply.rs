@@ -9,7 +9,7 @@ use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-use super::batch::{Batch, Lists, Reader, Sorter, numbers_in};
+use super::batch::{Batch, Lists, Reader, Sorter, numbers_in, pieces_of};
 use super::grid::Grid;
 use super::shelf::{self, Item, Making, Product, Stage};
 use super::{Derived, mismatch, names, pull, room, scatter};
@@ -76,9 +76,18 @@ pub fn serve(node: &Arc<Context>, server: Server) -> Server {
 impl Pull {
     pub async fn answer(&self, node: &Arc<Context>) -> Result<(Pulled, Vec<Batch>), Fault> {
         let Self { snapshot, derived, stage, .. } = *self;
-        // On a crowded shelf a later item would push out the one that is being read.
-        let at_once = if node.reshaping.shelf.is_crowded() { 1 } else { usize::MAX };
-        let begin = |&number| supply(node, Item { snapshot, derived, stage, number });
+        let shelf = &node.reshaping.shelf;
+        let is_crowded = shelf.is_crowded();
+        // On a crowded shelf a later item would push out the one that is being read, and so would rows that are not wanted yet.
+        let at_once = if is_crowded { 1 } else { usize::MAX };
+        let begin = |&number| {
+            let whole = Item { snapshot, derived, stage, number };
+            let part = Item { stage: Stage::Partly(pieces_of(&self.lists)), ..whole };
+            match is_crowded && stage == Stage::Scattered(None) {
+                true => shelf.find(whole).unwrap_or_else(|| supply(node, part)),
+                false => supply(node, whole),
+            }
+        };
         let makings = Vec::from_iter(self.numbers.iter().take(at_once).map(begin));
         let deadline = Instant::now() + PATIENCE;
         let mut pulled = Pulled { after: self.after, ..Pulled::default() };
@@ -140,7 +149,7 @@ async fn relay(
     arrivals: Arc<Lists>,
 ) -> Result<Lists, Fault> {
     let shards = grid.shards_of(to);
-    let mut sorter = Sorter::new(&node, node.reshaping.shelf.lane(item), shards.len(), None);
+    let mut sorter = Sorter::new(&node, node.reshaping.shelf.lane(item), shards.len(), item.stage);
     let mut reader = Reader::new(&node, &arrivals[0]);
     while let Some(columns) = reader.next().await? {
         let (destinations, columns) = columns.split_first().ok_or_else(mismatch)?;

@@ -197,6 +197,17 @@ fn report_free_space(rig: &mut Rig, bytes: u64) {
     (0..rig.sessions.len()).for_each(|node| rig.tell(node, Report::Heartbeat(vitals)));
 }
 
+#[test]
+fn the_columns_that_one_users_filter_has_left_on_the_disks_take_nobodys_room() {
+    let mut rig = Rig::new(3, None);
+    report_free_space(&mut rig, 100 << 20);
+    let room = rig.cluster.members.roster().free_disk_bytes().unwrap();
+    let free_space = Some(FreeSpace { device: 1, bytes: 60 << 20 });
+    let vitals = Vitals { free_space, shelved_bytes: 40 << 20, ..Vitals::default() };
+    (0..rig.sessions.len()).for_each(|node| rig.tell(node, Report::Heartbeat(vitals)));
+    assert!(rig.cluster.members.roster().free_disk_bytes() >= Some(room));
+}
+
 /// Begins a load of so many `edges` that does not end, and returns its attempt and its allowance.
 fn begin_endless_load(rig: &mut Rig, edges: u64, user: Option<&str>) -> (Request, RunId, Option<Allowance>) {
     rig.loads_hang = true;
