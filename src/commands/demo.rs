@@ -49,7 +49,7 @@ impl Args {
             outcome = night => outcome,
         };
         // The cluster's processes would outlive this one, so they are stopped even after a failure.
-        let stopped = Cluster::open(&cluster_dir).and_then(|cluster| cluster.stop());
+        let stopped = Cluster::open(&cluster_dir).and_then(|cluster| cluster.stop(console));
         let report = outcome?;
         stopped?;
 

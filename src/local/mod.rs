@@ -10,10 +10,11 @@
 //! ID/              each process's data
 //! ```
 //!
-//! `plan` is the contents of `cluster.json`, `limits` checks that the host can run it, and `start` starts it. `copies` tells
-//! a copy of the folder from the original.
+//! `plan` is the contents of `cluster.json`, `limits` checks that the host can run it, `start` starts it and `kill` stops it.
+//! `copies` tells a copy of the folder from the original.
 
 mod copies;
+mod kill;
 mod limits;
 mod plan;
 mod start;
@@ -26,7 +27,6 @@ use anyhow::{Context, Result, ensure};
 use phantom_api::ErrorKind;
 use phantom_catalogue::Catalogue;
 use phantom_client::{Address, Client};
-use rustix::process::{Signal, kill_process};
 use serde_json::json;
 
 use self::plan::Plan;
@@ -70,7 +70,7 @@ pub struct Down {
 
 impl Down {
     pub fn run(self, console: &Console) -> Result<()> {
-        let stopped = Cluster::open(&self.dir)?.stop()?;
+        let stopped = Cluster::open(&self.dir)?.stop(console)?;
         console.answer(&json!({ "stopped": stopped }), format!("Stopped {stopped} processes."));
         Ok(())
     }
@@ -161,30 +161,24 @@ impl Cluster {
     ///
     /// They are simply killed, which is safe because whatever was acknowledged is on disk already. Coordinators
     /// go first, so that they do not count their nodes as failed.
-    pub fn stop(&self) -> Result<usize> {
-        self.stop_first(usize::MAX)
+    pub fn stop(&self, console: &Console) -> Result<usize> {
+        self.stop_first(usize::MAX, console)
     }
 
     /// Stops so many of [`Plan::ids`].
-    fn stop_first(&self, processes: usize) -> Result<usize> {
-        let running_pids = || {
+    fn stop_first(&self, processes: usize, console: &Console) -> Result<usize> {
+        let running = || {
             self.plan
                 .ids()
                 .take(processes)
-                .filter_map(|id| pid_file::holder(&self.pid_file(&id)))
-                .collect::<Vec<_>>()
+                .filter_map(|id| Some((pid_file::holder(&self.pid_file(&id))?, id)))
         };
-        let start = Instant::now();
-        let mut pids = running_pids();
-        let count = pids.len();
-        while let Some(pid) = pids.first() {
-            ensure!(start.elapsed().as_secs() < 60, "process {pid} will not stop; is it another user's?");
-            // A process may end by itself first; one that does not end is caught above.
-            for &pid in &pids {
-                let _ = kill_process(pid, Signal::KILL);
-            }
-            thread::sleep(Duration::from_millis(10));
-            pids = running_pids();
+        let count = running().count();
+        kill::all(|| running().map(|(pid, _)| pid).collect())?;
+        for (pid, id) in running() {
+            console.note(format!(
+                "warning: {id} (process {pid}) has been killed, but cannot exit until its disk or a mount answers"
+            ));
         }
         Ok(count)
     }

@@ -12,9 +12,10 @@ use anyhow::{Context, Result, bail, ensure};
 use humantime::format_duration;
 use phantom_api::{ProcessState, Status};
 use phantom_runtime::private;
+use rustix::process::Pid;
 use tokio::time::timeout;
 
-use super::{Cluster, Plan, Shape, limits};
+use super::{Cluster, Plan, Shape, kill, limits};
 use crate::console::Console;
 use crate::credentials;
 use crate::daemon::{CANNOT_LISTEN, pid_file};
@@ -22,6 +23,9 @@ use crate::files;
 
 /// How long to wait without any further process becoming ready.
 const START_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The same while the leader has all that are left. It may hold a node back for a minute in a rolling restart.
+const JOIN_TIMEOUT: Duration = Duration::from_secs(150);
 
 /// How often the same ports are tried again when a coordinator could not listen on one.
 const MOST_LOST_RACES: u32 = 3;
@@ -31,16 +35,15 @@ type Exited = RefCell<BTreeMap<String, ExitStatus>>;
 
 impl Cluster {
     /// Creates the cluster if it is new, starts whichever of its processes are not running, and returns when
-    /// all are ready. On failure it stops those that it started, unless only some nodes of an existing cluster have failed.
+    /// all are ready. On failure it stops those that it started, unless a coordinator serves.
     pub async fn start(dir: &Path, shape: Shape, console: &Console) -> Result<Self> {
         let is_new = Plan::read(dir)?.is_none();
         let mut cluster = Self::prepare(dir, shape, console)?;
         cluster.refuse_shared_catalogue().await?;
         cluster.note_home();
         let mut lost_races = 0;
-        let dispensable = if is_new { 0 } else { cluster.plan.nodes.len().saturating_sub(1) };
         loop {
-            let error = match cluster.launch(dispensable, console).await {
+            let error = match cluster.launch(is_new, console).await {
                 Ok(None) => return Ok(cluster),
                 Ok(Some(failure)) => bail!("the rest of the cluster is running, but {failure}"),
                 Err(error) => error,
@@ -66,20 +69,25 @@ impl Cluster {
         self.refuse_catalogue_of_original(self.open_catalogue()?.peek().await.ok().as_ref())
     }
 
-    /// Starts the missing processes and waits for all. If that fails, it kills those that it started. So many nodes are
-    /// `dispensable`, and the failure of one is only described.
-    async fn launch(&self, dispensable: usize, console: &Console) -> Result<Option<String>> {
+    /// Starts the missing processes and waits for all. What fails beside a cluster that serves is only described. On any
+    /// other failure it kills those that it started.
+    async fn launch(&self, is_new: bool, console: &Console) -> Result<Option<String>> {
         let mut started = BTreeMap::new();
         let exited = Exited::default();
+        let was_stopped = self.is_stopped();
+        // A new cluster is better not begun, and one that was stopped can be given other ports.
+        let is_fatal = |failure: &str| is_new || (was_stopped && failure.contains(CANNOT_LISTEN));
         let outcome = tokio::select! {
             biased;
-            exited = self.start_missing(&mut started, &exited, dispensable) => exited.map(|()| None),
+            exited = self.start_missing(&mut started, &exited, is_fatal) => exited.map(|()| None),
             ready = self.wait_until_ready(&exited, console) => ready,
         };
         if outcome.is_err() {
-            for child in started.values_mut() {
-                let _ = child.kill().and_then(|()| child.wait());
-            }
+            let _ = kill::all(|| {
+                let running =
+                    started.values_mut().filter_map(|it| it.try_wait().ok()?.is_none().then_some(it));
+                running.map(|child| Pid::from_child(child)).collect()
+            });
         }
         outcome
     }
@@ -117,9 +125,9 @@ impl Cluster {
         // A running process would keep its old settings. It is stopped before the new ones are saved, or a second try would miss it.
         if let Some((of_nodes, of_coordinators)) = old_settings {
             if has_new_labels || of_nodes != cluster.plan.settings_of_nodes() {
-                cluster.stop()?;
+                cluster.stop(console)?;
             } else if of_coordinators != cluster.plan.settings_of_coordinators() {
-                cluster.stop_first(cluster.plan.coordinators.len())?;
+                cluster.stop_first(cluster.plan.coordinators.len(), console)?;
             }
         }
         cluster.leave_ports_of_original();
@@ -194,41 +202,51 @@ impl Cluster {
         let bar = console.progress("Starting", total as u64);
         let mut fewest_waiting = total;
         let mut last_progress = Instant::now();
+        let mut has_served = false;
         loop {
             // On a busy host the coordinator can take longer to listen than a client waits.
             let status = timeout(START_TIMEOUT / 4, client.status()).await.ok().and_then(Result::ok);
+            has_served |= status.is_some();
             let status = status.unwrap_or_default();
-            let waiting = self.not_serving(&status, exited);
+            let waiting = self.lacking(&status, &[ProcessState::Up, ProcessState::Draining], exited);
             let Some(first) = waiting.first() else {
                 let exited = exited.borrow();
                 let missed = exited.iter().find(|(id, _)| !status.drained.contains(id));
                 return Ok(missed.map(|(id, &exit)| self.describe_exit(id, exit)));
             };
+            let has_timed_out = || {
+                let admitted = [ProcessState::Up, ProcessState::Draining, ProcessState::Joining];
+                let waited = last_progress.elapsed();
+                waited > JOIN_TIMEOUT
+                    || (waited > START_TIMEOUT && !self.lacking(&status, &admitted, exited).is_empty())
+            };
             if waiting.len() < fewest_waiting {
                 fewest_waiting = waiting.len();
                 last_progress = Instant::now();
-            } else if last_progress.elapsed() > START_TIMEOUT {
-                bail!(
-                    "{} processes did not become ready; {first} last said: {}",
-                    waiting.len(),
+            } else if has_timed_out() {
+                let failure = format!(
+                    "{} did not become ready; {first} last said: {}",
+                    waiting.join(", "),
                     self.end_of_log(first)
                 );
+                ensure!(has_served, failure);
+                return Ok(Some(failure));
             }
             bar.set_position((total - waiting.len()) as u64);
             tokio::time::sleep(Duration::from_millis(20 + total as u64 / 4)).await;
         }
     }
 
-    /// The ids of the processes that are not serving yet.
+    /// The ids of the processes that are in none of these `states` yet.
     ///
     /// The catalogue remembers processes from before a restart, so an entry counts only if its pid is running.
-    fn not_serving(&self, status: &Status, exited: &Exited) -> Vec<String> {
+    fn lacking(&self, status: &Status, states: &[ProcessState], exited: &Exited) -> Vec<String> {
         let nodes = status.nodes.iter().map(|node| (&node.process, node.state));
         let coordinators =
             status.coordinators.iter().map(|coordinator| (&coordinator.process, coordinator.state));
         let serving: BTreeMap<_, _> = nodes
             .chain(coordinators)
-            .filter(|(_, state)| matches!(state, ProcessState::Up | ProcessState::Draining))
+            .filter(|(_, state)| states.contains(state))
             .map(|(process, _)| (&process.id, process.pid))
             .collect();
         let is_serving = |id: &String| {
@@ -246,22 +264,28 @@ impl Cluster {
         format!("{id} ended at once ({status}): {}", self.end_of_log(id))
     }
 
-    /// Starts each process that is not running, and returns only if one fails that is not among so many `dispensable` nodes.
+    /// Starts each process that is not running, and returns only for a failure that `is_fatal`, or leaves no coordinator or no node.
     /// It keeps looking, because a process that was killed a moment ago holds its pid file until its last thread has gone.
     async fn start_missing(
         &self,
         children: &mut BTreeMap<String, Child>,
         exited: &Exited,
-        dispensable: usize,
+        is_fatal: impl Fn(&str) -> bool,
     ) -> Result<()> {
         loop {
             for (index, id) in self.plan.ids().enumerate() {
                 if let Some(child) = children.get_mut(&id) {
-                    if let Some(status) = child.try_wait()? {
-                        exited.borrow_mut().insert(id.clone(), status);
-                        let failures = exited.borrow().values().filter(|exit| !exit.success()).count();
-                        let is_dispensable = index >= self.plan.coordinators.len() && failures <= dispensable;
-                        ensure!(status.success() || is_dispensable, self.describe_exit(&id, status));
+                    if let Some(status) = child.try_wait()?
+                        && exited.borrow_mut().insert(id.clone(), status).is_none()
+                        && !status.success()
+                    {
+                        let has_failed =
+                            |id: &String| exited.borrow().get(id).is_some_and(|it| !it.success());
+                        let ids = Vec::from_iter(self.plan.ids());
+                        let (coordinators, nodes) = ids.split_at(self.plan.coordinators.len());
+                        let alike = if index < coordinators.len() { coordinators } else { nodes };
+                        let failure = self.describe_exit(&id, status);
+                        ensure!(!is_fatal(&failure) && !alike.iter().all(has_failed), failure);
                     }
                 } else if pid_file::holder(&self.pid_file(&id)).is_none() {
                     let child = self.spawn(index, &id).with_context(|| format!("cannot start {id}"))?;
