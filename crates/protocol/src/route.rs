@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::Fault;
 
 /// Where the node that computes on a shard reads and writes.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Route {
     /// The shard.
     pub shard: u32,

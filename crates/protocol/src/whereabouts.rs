@@ -11,8 +11,8 @@ use crate::{Route, RunId, Snapshot, StoredSplit};
 /// What a node seeks of a snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Sought {
-    /// The [`Sources`] of its body, or of its ids.
-    Sources(Object),
+    /// The [`Sources`] of its body, or of its ids, with the version of those that the node has from this session.
+    Sources(Object, Option<u64>),
     /// The holders of one shard's part of an output.
     Part(Object, u32),
     /// Its splits with these numbers.
@@ -24,6 +24,8 @@ pub enum Sought {
 pub enum Found {
     /// For [`Sought::Sources`].
     Sources(Sources),
+    /// The same, as the latest version and the routes in which that differs from the node's.
+    Changes(u64, Vec<Route>),
     /// For [`Sought::Part`].
     Part(Vec<Address>),
     /// For [`Sought::Splits`], in the same order.
@@ -35,6 +37,8 @@ pub enum Found {
 /// The shards of a snapshot, any of which may be the [source](Snapshot::is_source) of some rows.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sources {
+    /// Rises whenever they change.
+    pub version: u64,
     /// The snapshot.
     pub snapshot: Arc<Snapshot>,
     /// By shard. The first holder of each is the most likely to have its splits too.

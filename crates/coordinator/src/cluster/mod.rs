@@ -146,7 +146,7 @@ pub struct Cluster {
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
     needing_slow_nodes: BTreeSet<Need>,
-    told_routes: Vec<whereabouts::ToldRoutes>,
+    told_routes: whereabouts::ToldRoutes,
 }
 
 impl Cluster {
@@ -178,7 +178,7 @@ impl Cluster {
             history,
             replication: Replication::default(),
             loads: Loads::new(term, rows.splits),
-            told_routes: Vec::new(),
+            told_routes: Default::default(),
             passes: Passes::default(),
             parsed: Parsed::default(),
             dependants: Dependants::default(),

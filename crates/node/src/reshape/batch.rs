@@ -119,7 +119,8 @@ impl<'a> Sorter<'a> {
         let bytes: usize = columns.iter().map(Column::memory).sum();
         let rows_at_once = destinations.len().div_ceil((bytes / self.sorted_at_once).max(1)).max(1);
         for (destinations, first) in destinations.chunks(rows_at_once).zip((0..).step_by(rows_at_once)) {
-            let mut part = Vec::from_iter(columns.iter().map(|column| column.slice(first, destinations.len())));
+            let mut part =
+                Vec::from_iter(columns.iter().map(|column| column.slice(first, destinations.len())));
             let is_wanted = |shard: u32| pieces_of(&[shard]) & self.pieces != 0;
             if self.pieces != u8::MAX {
                 let wanted = Bitmap::matching(destinations, is_wanted);

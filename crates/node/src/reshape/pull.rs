@@ -6,6 +6,7 @@ use std::future::ready;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
@@ -23,7 +24,7 @@ use super::shelf::{self, Item, Making, Stage};
 use super::supply::{Pull, Pulled};
 use super::{Derived, mismatch};
 use crate::context::Context;
-use crate::holders::{self, ask_holders};
+use crate::holders::{self, HEAD_START, ask_holders};
 
 /// How many things are pulled at once. One whose holder hangs thus keeps no other waiting.
 pub const PULLED_AT_ONCE: usize = 8;
@@ -38,6 +39,10 @@ const MOST_ON_THE_WAY: u64 = 16 << 20;
 /// The bounds on the size of one answer.
 const SMALLEST_ANSWER: usize = 16 << 10;
 const LARGEST_ANSWER: usize = 2 << 20;
+
+/// How long a holder may keep a question that it cannot answer yet. That doubles each time, so a long wait takes few calls.
+const FIRST_PATIENCE: Duration = HEAD_START.checked_div(2).unwrap();
+const MOST_PATIENCE: Duration = Duration::from_secs(4);
 
 /// What a node's pulls share. A pull from relays waits for theirs, and one of names for those of ids. So that no wait is for a turn that
 /// the waiter holds, each of those has turns of its own.
@@ -167,7 +172,16 @@ impl Plan {
         let lane = &if are_final { node.reshaping.shelf.lane(wanted) } else { Arc::default() };
         let own = suppliers.partition_point(|&(shard, _)| shard < own);
         let supply = |(shard, numbers): (u32, _)| {
-            let pull = Pull { snapshot, derived, stage, numbers, lists: lists.clone(), after: 0, enough };
+            let pull = Pull {
+                snapshot,
+                derived,
+                stage,
+                numbers,
+                lists: lists.clone(),
+                after: 0,
+                enough,
+                patience: FIRST_PATIENCE,
+            };
             let holders = sources.routes[shard as usize].sources.clone();
             Supplier { pull, route: Route { shard, sources: holders, replicas: None } }
                 .all(&node, lane, are_final)
@@ -220,6 +234,7 @@ impl Supplier {
             };
             let (holder, pulled, kept) = asking.in_turn(asked).await?;
             if pulled.is_not_yet() {
+                self.pull.patience = MOST_PATIENCE.min(2 * self.pull.patience);
                 // A holder whose disk hangs would never be done, but the leader comes to name it last.
                 let sources = node.reshaping.whereabouts.sources(self.pull.derived.home(self.pull.snapshot));
                 self.route = sources.await?.routes[self.route.shard as usize].clone();
@@ -247,16 +262,19 @@ impl Supplier {
             let (pulled, bulk) = holders::call(&node.client.patient(), &holder, &self.pull, &[]).await?;
             Ok((pulled, Rows::Sent(bulk)))
         };
-        let answer = first_answer(self.route.clone(), own, pace, ask).await;
+        let answer =
+            first_answer(self.route.clone(), own, pace, self.pull.patience - FIRST_PATIENCE, ask).await;
         answer.inspect_err(|_| node.reshaping.whereabouts.doubt())
     }
 }
 
 /// Asks a route's holders in turn. One is late only by the `pace` of the others, since the narrow link may be this node's `own`.
+/// It may keep the question for some `leeway` longer than a first one.
 async fn first_answer<F: Future<Output = Result<Answer, Fault>> + Send>(
     route: Route,
     own: &Address,
     pace: &Pace,
+    leeway: Duration,
     ask: impl Fn(Address) -> F + Sync,
 ) -> Result<(Address, Answer), Fault> {
     let first = &route.sources.first().cloned();
@@ -272,27 +290,24 @@ async fn first_answer<F: Future<Output = Result<Answer, Fault>> + Send>(
                 (pulled, _) if pulled.is_not_yet() && first_may_answer.load(Relaxed) => {}
                 answer => {
                     if holder != *own && !answer.0.is_not_yet() {
-                        pace.note_answer(asked_at);
+                        pace.note_answer(Instant::now().min(asked_at + leeway));
                     }
                     return Ok(vec![(holder, answer)]);
                 }
             }
         }
     };
-    Ok(ask_holders(vec![route], pace.hedge_delay(), timed).await?.remove(0))
+    Ok(ask_holders(vec![route], pace.hedge_delay() + leeway, timed).await?.remove(0))
 }
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use futures::FutureExt;
     use futures::future::join_all;
     use parking_lot::Mutex;
     use tokio::time::sleep;
 
     use super::*;
-    use crate::holders::HEAD_START;
 
     fn rows() -> Pulled {
         Pulled { ended: 1, ..Pulled::default() }
@@ -315,7 +330,7 @@ mod tests {
             sleep(times[place]).map(|()| Ok((rows(), Rows::Sent(Vec::new()))))
         };
         for _ in 0..10 {
-            first_answer(route.clone(), &own, &pace, ask).await.unwrap();
+            first_answer(route.clone(), &own, &pace, Duration::ZERO, ask).await.unwrap();
         }
         count.into_inner()
     }
@@ -334,7 +349,7 @@ mod tests {
                 if holder == first { (5 * HEAD_START, rows()) } else { (HEAD_START / 2, Pulled::default()) };
             sleep(time).map(|()| Ok((pulled, Rows::Sent(Vec::new()))))
         };
-        assert_eq!(first_answer(route, &own, &Pace::default(), ask).await.unwrap().0, first);
+        assert_eq!(first_answer(route, &own, &Pace::default(), Duration::ZERO, ask).await.unwrap().0, first);
     }
 
     #[tokio::test(start_paused = true)]

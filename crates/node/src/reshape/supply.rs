@@ -14,10 +14,6 @@ use super::grid::Grid;
 use super::shelf::{self, Item, Making, Product, Stage};
 use super::{Derived, mismatch, names, pull, room, scatter};
 use crate::context::Context;
-use crate::holders::HEAD_START;
-
-/// A holder that is still at work says so after this long, so that it is not taken for a frozen one.
-const PATIENCE: Duration = HEAD_START.checked_div(2).unwrap();
 
 /// Asks for some lists of some [items](Item): item by item, and in the order of the lists. The answer's bulk has their batches, packed.
 /// Every holder has the same rows in the same order, though not in the same batches.
@@ -32,6 +28,8 @@ pub struct Pull {
     pub after: usize,
     /// The answer ends once it has this many bytes.
     pub enough: usize,
+    /// A holder that is still at work says so after this long, so that it is not taken for a frozen one.
+    pub patience: Duration,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -89,7 +87,7 @@ impl Pull {
             }
         };
         let makings = Vec::from_iter(self.numbers.iter().take(at_once).map(begin));
-        let deadline = Instant::now() + PATIENCE;
+        let deadline = Instant::now() + self.patience;
         let mut pulled = Pulled { after: self.after, ..Pulled::default() };
         let mut chosen = Vec::new();
         let mut bytes = 0;

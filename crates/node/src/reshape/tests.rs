@@ -163,8 +163,16 @@ async fn a_pull_that_changes_between_holders_with_other_batches_gets_every_row_o
         holders.push(node);
     }
     let (snapshot, derived) = (RunId(1), Derived::Column(0));
-    let mut pull =
-        Pull { snapshot, derived, stage, numbers: vec![0, 1, 2], lists: vec![0], after: 0, enough: 1 };
+    let mut pull = Pull {
+        snapshot,
+        derived,
+        stage,
+        numbers: vec![0, 1, 2],
+        lists: vec![0],
+        after: 0,
+        enough: 1,
+        patience: Duration::from_secs(1),
+    };
     let mut rows = Vec::<i64>::new();
     for holder in holders.iter().cycle() {
         let (pulled, mut batches) = pull.answer(holder).await.unwrap();

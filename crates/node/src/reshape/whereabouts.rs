@@ -1,5 +1,6 @@
 //! Asks the leader where a snapshot's vertex table and ids are.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,10 +15,13 @@ use tokio::time::Instant;
 use crate::questions::Questions;
 use crate::reports::ReportQueue;
 
-/// One answer serves all who want a snapshot's sources for so long, or so long for each of its routes if that is more. Both the
-/// routes and the nodes that ask for them grow with the cluster, and the leader could not send them all every second.
+/// One answer serves all who want a snapshot's sources for so long, or so long for each of its routes if that is more, since the nodes
+/// that ask grow with those.
 const FRESH_FOR: Duration = Duration::from_secs(1);
 const FRESH_FOR_A_ROUTE: Duration = Duration::from_millis(5);
+
+/// It is kept for so long, so that the leader need only say what has changed.
+const KEPT_FOR: Duration = Duration::from_secs(600);
 
 type AskedSources = Shared<BoxFuture<'static, Result<Arc<Sources>, Fault>>>;
 
@@ -27,7 +31,13 @@ pub struct Whereabouts(Mutex<State>);
 #[derive(Default)]
 struct State {
     questions: Questions<Found>,
-    recent: Vec<(Object, Instant, AskedSources)>,
+    latest: BTreeMap<Object, Asked>,
+}
+
+struct Asked {
+    at: Instant,
+    is_doubted: bool,
+    sources: AskedSources,
 }
 
 impl Whereabouts {
@@ -44,22 +54,25 @@ impl Whereabouts {
     /// The holders of a snapshot's body, or of its ids.
     pub fn sources(&self, object: Object) -> AskedSources {
         let mut state = self.0.lock();
-        state.recent.retain(|(_, asked_at, asked)| still_serves(asked, asked_at.elapsed()));
-        if let Some((.., asked)) = state.recent.iter().find(|&&(of, ..)| of == object) {
-            return asked.clone();
+        state.latest.retain(|_, asked| asked.at.elapsed() < KEPT_FOR);
+        let mut known = None;
+        if let Some(Asked { at, is_doubted, sources }) = state.latest.get(&object) {
+            if still_serves(sources, if *is_doubted { KEPT_FOR } else { at.elapsed() }) {
+                return sources.clone();
+            }
+            known = sources.clone().now_or_never().and_then(Result::ok);
         }
-        let asked = state.ask(Sought::Sources(object)).map(|found| match found? {
-            Found::Sources(sources) => Ok(Arc::new(sources)),
-            _ => Err(gone()),
-        });
-        let asked = asked.boxed().shared();
-        state.recent.push((object, Instant::now(), asked.clone()));
-        asked
+        let asked = state.ask(Sought::Sources(object, known.as_ref().map(|known| known.version)));
+        let sources = asked.map(|found| update(known, found?).ok_or_else(gone)).boxed().shared();
+        state
+            .latest
+            .insert(object, Asked { at: Instant::now(), is_doubted: false, sources: sources.clone() });
+        sources
     }
 
     /// Has the leader asked afresh, because a holder has failed.
     pub fn doubt(&self) {
-        self.0.lock().recent.clear();
+        self.0.lock().latest.values_mut().for_each(|asked| asked.is_doubted = true);
     }
 
     pub async fn holders(&self, output: Object, shard: u32) -> Result<Vec<Address>, Fault> {
@@ -78,6 +91,23 @@ impl State {
         self.questions.ask(Report::Seek(sought)).map(|found| {
             found.ok_or_else(|| Fault::Network(None, "no leader can say where a column is".into()))
         })
+    }
+}
+
+fn update(known: Option<Arc<Sources>>, found: Found) -> Option<Arc<Sources>> {
+    match found {
+        Found::Sources(sources) => Some(sources.into()),
+        Found::Changes(_, changed) if changed.is_empty() => known,
+        Found::Changes(version, changed) => {
+            let known = known?;
+            let mut routes = known.routes.to_vec();
+            for route in changed {
+                let shard = route.shard as usize;
+                *routes.get_mut(shard)? = route;
+            }
+            Some(Sources { version, snapshot: known.snapshot.clone(), routes: routes.into() }.into())
+        }
+        _ => None,
     }
 }
 
@@ -102,7 +132,7 @@ mod tests {
     fn answered(shards: u32) -> AskedSources {
         let route = |shard| Route { shard, sources: Vec::new(), replicas: None };
         let routes = (0..shards).map(route).collect();
-        let sources = Sources { snapshot: Snapshot::empty(RunId(1)).into(), routes };
+        let sources = Sources { version: 0, snapshot: Snapshot::empty(RunId(1)).into(), routes };
         futures::future::ok(sources.into()).boxed().shared()
     }
 

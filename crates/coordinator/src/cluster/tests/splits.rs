@@ -296,7 +296,7 @@ fn a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its
 #[test]
 fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() {
     let mut rig = Rig::new(4, None);
-    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id().body());
+    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id().body(), None);
     let ask = |rig: &mut Rig| match rig.cluster.find(&sought) {
         Found::Sources(sources) => sources.routes,
         other => panic!("{other:?}"),
@@ -307,6 +307,30 @@ fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() 
     rig.destroy(&[0]);
     rig.wait(1);
     assert!(!names_first(&ask(&mut rig)));
+}
+
+#[test]
+fn a_node_that_asks_again_is_sent_only_the_routes_that_have_changed() {
+    let mut rig = Rig::new(16, None);
+    let body = rig.cluster.tables.snapshots.iter().next().unwrap().id().body();
+    let all = |rig: &mut Rig| match rig.cluster.find(&Sought::Sources(body, None)) {
+        Found::Sources(sources) => sources,
+        other => panic!("{other:?}"),
+    };
+    let first = all(&mut rig);
+    let changes = |rig: &mut Rig| match rig.cluster.find(&Sought::Sources(body, Some(first.version))) {
+        Found::Changes(_, routes) => routes,
+        other => panic!("{other:?}"),
+    };
+    rig.wait(5);
+    assert_eq!(changes(&mut rig), []);
+    rig.destroy(&[0]);
+    rig.wait(1);
+    let changed = changes(&mut rig);
+    assert!((1..first.routes.len() / 2).contains(&changed.len()), "{}", changed.len());
+    let mut routes = first.routes.to_vec();
+    changed.iter().for_each(|route| routes[route.shard as usize] = route.clone());
+    assert_eq!(routes, *all(&mut rig).routes);
 }
 
 impl Rig {
