@@ -234,7 +234,6 @@ def test_times_that_no_sample_showed_fail_every_question_that_needs_them(
             ask()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/used-float32-becomes-double.md")
 def test_a_used_maximum_of_32_bit_floats_meets_its_threshold(cluster: phantom.Cluster, name: str) -> None:
     accounts = pa.table({"id": [0, 1], "risk": pa.array([0.1, 0.7], pa.float32())})
     around = {"name": "around", "algorithm": "aggregate", "values": {"worst": "max(other.risk)"}}
@@ -264,11 +263,43 @@ def test_amounts_in_text_are_doubles_where_they_could_not_stay_exact(
     assert isinstance(rows_of(job)[0][2], Decimal)
 
     job.save(tmp_path / "out" / "a")
-    (tmp_path / "jobs.jsonl").write_text(json.dumps(jobs[0]))
-    source = [f"--edges={edges}", f"--vertices={vertices}", "--edge-columns=amount,coins"]
-    subprocess.check_call(
-        [binary(), "verify", tmp_path / "jobs.jsonl", "--results", tmp_path / "out", *source]
-    )
+    verify(tmp_path, jobs, "amount,coins")
+
+
+def verify(folder: Path, jobs: list[dict[str, Any]], edge_columns: str) -> None:
+    (folder / "jobs.jsonl").write_text("\n".join(map(json.dumps, jobs)))
+    source = [f"--edges={folder}/e.csv", f"--vertices={folder}/v.parquet", f"--edge-columns={edge_columns}"]
+    subprocess.check_call([binary(), "verify", folder / "jobs.jsonl", "--results", folder / "out", *source])
+
+
+@pytest.mark.parametrize("is_exported", [False, True])
+def test_totals_keep_what_they_come_from_in_values_and_in_jobs_that_use_them(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, is_exported: bool
+) -> None:
+    edges, vertices = tmp_path / "e.csv", tmp_path / "v.parquet"
+    edges.write_text("src,dst,amount,coins\n1,0,20000000.50,8765.12345678\n")
+    floats = {"cap": pa.array([2e7, 2e7], pa.float32()), "risk": pa.array([0.1, 0.7], pa.float32())}
+    pq.write_table(pa.table({"id": [0, 1], **floats}), vertices)
+    values = {
+        "fourth": "sum(coins * coins) * sum(coins * coins)",
+        "over": "sum(amount) > max(other.cap)",
+        "total": "sum(amount)",
+        "worst": "max(other.risk)",
+    }
+    jobs: list[dict[str, Any]] = [
+        {"name": "a", "algorithm": "aggregate", "direction": "in", "values": values},
+        {"name": "b", "algorithm": "cc", "uses": {"a": "a"}, "where": "a.total > cap AND a.worst >= 0.7"},
+    ]
+    batch = cluster.load(name, edges, vertices, edge_columns=["amount", "coins"]).submit(jobs).wait()
+    fourth = pytest.approx(8765.12345678**4)
+    assert rows_of(batch["a"])[0] == (0, fourth, True, Decimal("20000000.50"), pytest.approx(0.7))
+    assert rows_of(batch["b"]) == [(0, 0)]
+    for job in "ab":
+        (batch[job].export if is_exported else batch[job].save)(tmp_path / "out" / job)
+    verify(tmp_path, jobs, "amount,coins")
+
+    later = cluster.load(f"{name}-later", {"src": [0], "dst": [1]}, vertices)
+    assert rows_of(later.cc(uses={"a": batch["a"]}, where=jobs[1]["where"])) == [(0, 0)]
 
 
 def load_with_a_late_amount(cluster: phantom.Cluster, name: str, folder: Path, amount: str) -> phantom.Graph:
@@ -295,10 +326,9 @@ def test_an_amount_that_no_sample_showed_is_kept_and_added_exactly(
     ("amount", "value"),
     [
         ("0.30000000000000004", "sum(amount)"),
-        ("8765.12345678", "sum(amount * amount) * sum(amount * amount)"),
         ("12000000000.50", "sum(amount * amount)"),
     ],
-    ids=["late", "product", "square"],
+    ids=["late", "square"],
 )
 def test_totals_of_text_that_no_decimal_holds_are_doubles(
     cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str, value: str

@@ -60,7 +60,6 @@ def test_what_a_users_filter_leaves_on_the_disk_counts_against_her(own: phantom.
     assert scratch <= ann.quotas()[0]["used"]["stored_bytes"]
 
 
-@open_bug("nested-case-passes-memory-limit")
 def test_a_nested_case_keeps_within_the_memory_limit(own: phantom.LocalCluster) -> None:
     text = "'" + "x" * 250 + "'"
     choice = text

@@ -84,7 +84,6 @@ def test_the_latest_rows_come_newest_first_up_to_four_mebibytes(cluster: phantom
     assert is_newest_first
 
 
-@known_issue("long-decimal-rounded-twice")
 def test_a_long_decimal_is_rounded_once_beside_a_short_float(cluster: phantom.Cluster, name: str) -> None:
     floats = pa.array([16777216.0, 16777218.0], pa.float32())
     just_past_halfway = Decimal("16777217.000000000000000001")
@@ -170,7 +169,6 @@ def test_results_are_joined_though_the_cluster_grew_between_two_loads(tmp_path: 
     assert joined.filter("degree_out_degree = 0").select("id, cc_component").fetchall() == [(99, 0)]
 
 
-@known_issue("text-total-rounded-beside-float32")
 def test_a_total_of_text_keeps_its_cents_beside_a_short_float(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:

@@ -12,6 +12,7 @@ use phantom_format::jobs::{Cell, Number, Numbers, Units};
 use crate::computed::{Computed, Type, if_any};
 use crate::expression::{Expression, Function, Operation, Sign};
 use crate::fixed::Fixed;
+use crate::giving_way;
 use crate::operand::{Literal, Operand, field_named};
 
 /// What a decimal is given if its own precision is not known. A value that does not fit counts as an overflow.
@@ -26,7 +27,11 @@ pub fn numbers_of(of_type: Type, expression: &Expression, fields: &[Field]) -> O
         Type::Int => Numbers::Integers,
         Type::Decimal => {
             let known = precision_of(expression, fields).filter(|&[_, scale]| scale <= USUAL_DIGITS);
-            Numbers::Decimals(known.unwrap_or(ASSUMED).map(|digits| digits as u8))
+            let [digits, places] = known.unwrap_or(ASSUMED).map(|digits| digits as u8);
+            match giving_way::factors_of_text(expression, fields) {
+                Some(factors) if usize::from(digits) == USUAL_DIGITS => Numbers::Amounts { places, factors },
+                _ => Numbers::Decimals([digits, places]),
+            }
         }
         Type::Float32 => Numbers::Singles,
         Type::Float => Numbers::Floats,
@@ -94,7 +99,7 @@ pub fn type_of(numbers: Numbers) -> Type {
         Numbers::Booleans => Type::Bool,
         Numbers::Nulls => Type::Null,
         Numbers::Integers => Type::Int,
-        Numbers::Decimals(_) => Type::Decimal,
+        Numbers::Decimals(_) | Numbers::Amounts { .. } => Type::Decimal,
         Numbers::Dates => Type::Date,
         Numbers::Timestamps => Type::Timestamp,
     }
@@ -129,12 +134,12 @@ fn units(computed: Computed, numbers: Numbers) -> Vec<Cell> {
     let are_units = computed.of_type == Type::Int && matches!(numbers, Numbers::Decimals([_, 0]));
     let computed = if are_units { computed } else { computed.widened(type_of(numbers)) };
     let whole = |number: i64| Units::of(number.into()).0;
-    match (&computed.column, numbers) {
+    match (&computed.column, numbers.precision()) {
         (Column::Bool(truths), _) => truths.values().iter().map(|truth| whole(truth.into())).collect(),
         (Column::Int(integers), _) => integers.values().iter().copied().map(whole).collect(),
         (Column::Date(days), _) => days.values().iter().map(|&day| whole(day.into())).collect(),
         (Column::Timestamp(times), _) => times.values().iter().copied().map(whole).collect(),
-        (Column::Float(floats), Numbers::Decimals([_, scale])) => {
+        (Column::Float(floats), Some([_, scale])) => {
             let digits = computed.digits.as_ref().expect("a decimal has digits").as_array().nulls();
             let power = 10f64.powi(scale.into());
             let is_power_exact = usize::from(scale) <= decimal::FLOAT_DIGITS;
@@ -164,8 +169,8 @@ pub fn computed(cells: &[Cell], numbers: Numbers) -> Computed {
     let [nulls, overflowed] = numbers.null_and_overflow().map(rows_with);
     let nulls = nulls.map(|rows| NullBuffer::new(!&rows));
     let words = cells.iter().map(|cell| cell[0]);
-    let computed = match numbers {
-        Numbers::Decimals([_, scale]) => Computed::decimals(nulls, cells.len(), |row| {
+    let computed = match numbers.precision() {
+        Some([_, scale]) => Computed::decimals(nulls, cells.len(), |row| {
             Some(Fixed::of_units(Units(cells[row]).get()?, scale.into()))
         }),
         _ => Computed::new(type_of(numbers), column_of_words(type_of(numbers).kind(), words, nulls)),

@@ -5,6 +5,8 @@
 //!
 //! An overflow is no error here. Its row is marked, and only whoever needs that row fails.
 
+use std::ops::Range;
+
 use arrow_array::{Array, Float64Array, Int64Array, LargeBinaryArray};
 use arrow_buffer::{BooleanBuffer, NullBuffer};
 use phantom_format::columns::{Column, Field, Kind, Value, decimal, time};
@@ -146,6 +148,12 @@ impl Computed {
             }
             (Column::Int(ints), Type::Float32) => Self::floats(wider, ints.unary(|int| (int as f32).into())),
             (Column::Int(ints), _) => Self::floats(wider, ints.unary(|int| int as f64)),
+            // Through its double, a long decimal would be rounded twice.
+            (Column::Float(floats), Type::Float32) if let Some(digits) = &self.digits => {
+                let long = |row| decimal::lost_digits(digits, row)?.parse::<f32>().ok();
+                let rounded = (0..rows).map(|row| long(row).map_or(floats.value(row), f64::from));
+                Self::floats(wider, Float64Array::new(rounded.collect(), floats.nulls().cloned()))
+            }
             (Column::Float(floats), _) => Self::floats(wider, floats.clone()),
             (Column::Date(days), _) => {
                 let micros = days.unary(|days| time::DAY.saturating_mul(days.into()));
@@ -236,6 +244,30 @@ impl Computed {
         number.apply(Sign::Times, Self::new(Type::Int, Column::ints(signs)))
     }
 
+    /// Those of some rows.
+    pub fn of_rows(&self, rows: Range<usize>) -> Self {
+        Self {
+            of_type: self.of_type,
+            column: rows_of(&self.column, rows.clone()),
+            digits: self.digits.as_ref().map(|digits| rows_of(digits, rows.clone())),
+            overflowed: self.overflowed.as_ref().and_then(|it| if_any(it.slice(rows.start, rows.len()))),
+        }
+    }
+
+    /// The values of one or more `pieces` of one type, in turn.
+    pub fn concat(pieces: &[Self]) -> Self {
+        let join = |columns: Vec<Column>| Column::concat(columns[0].kind(), &columns);
+        let overflows = pieces.iter().flat_map(|piece| {
+            (0..piece.column.len()).map(|row| piece.overflowed.as_ref().is_some_and(|it| it.value(row)))
+        });
+        Self {
+            of_type: pieces[0].of_type,
+            column: join(pieces.iter().map(|it| it.column.clone()).collect()),
+            digits: pieces.iter().map(|it| it.digits.clone()).collect::<Option<_>>().map(join),
+            overflowed: if_any(overflows.collect()),
+        }
+    }
+
     pub fn nulls(&self) -> Option<&NullBuffer> {
         self.column.as_array().nulls()
     }
@@ -293,6 +325,10 @@ impl Computed {
             _ => unreachable!("it is a number"),
         }
     }
+}
+
+pub fn rows_of(column: &Column, rows: Range<usize>) -> Column {
+    column.take(rows.map(|row| Some(row as u32)))
 }
 
 /// The rows that are in either set. One that is absent is empty.

@@ -4,6 +4,8 @@
 //! their bits, where SQL needs `-0.0 = 0` and every NaN on top.
 
 use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use arrow_arith::boolean::{is_null, not};
 use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
@@ -12,10 +14,10 @@ use phantom_format::columns::{Column, Value, decimal};
 
 use super::bind::Test;
 use super::comparison::compare_columns;
-use super::computed::{Computed, Type};
+use super::computed::{Computed, Type, rows_of};
 use super::decimals::Numbers;
 use super::error::Error;
-use super::formula::Rows;
+use super::formula::{Formula, Rows};
 use super::members::{self, Members};
 use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
 use super::scalar::Operator;
@@ -54,6 +56,22 @@ impl Rows<Test> for Chunk<'_, '_> {
 
     fn truths(&self, condition: &Test) -> Result<Computed, Error> {
         Ok(self.evaluate(condition)?.into_computed())
+    }
+
+    fn piece(
+        &self,
+        formula: &Formula<Test>,
+        columns: &BTreeSet<String>,
+        rows: Range<usize>,
+    ) -> Result<Computed, Error> {
+        let names = || columns.iter().map(String::as_str);
+        let given = Vec::from_iter(
+            names().filter_map(|name| Some((name, self.computed(name)?.of_rows(rows.clone())))),
+        );
+        let stored = names().filter(|name| self.computed(decimal::owner(name).unwrap_or(name)).is_none());
+        let stored =
+            BTreeMap::from_iter(stored.map(|name| (name, rows_of((self.column)(name), rows.clone()))));
+        formula.compute(&Chunk { rows: rows.len(), column: &|name| &stored[name], given: &given })
     }
 }
 

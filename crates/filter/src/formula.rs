@@ -3,12 +3,15 @@
 //! It may hold conditions, and those may hold formulas. So it knows a condition only as a `T`, which its caller binds
 //! and evaluates.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use phantom_format::columns::{Column, Field, Kind};
 
 use crate::computed::{Computed, Type};
 use crate::error::Error;
 use crate::exact::Exact;
-use crate::expression::{Expression, Function, Operation};
+use crate::expression::{Expression, Function, Operation, with_digits};
 use crate::functions::call;
 use crate::operand::{Literal, Operand, field_named};
 use crate::scalar::Operator;
@@ -29,6 +32,8 @@ enum Step<T> {
     Literal(Literal),
     Condition(Box<T>),
     Call(Function, Vec<Formula<T>>),
+    /// A deep formula of strings, and the columns that it reads. Each level holds strings while the next is computed.
+    InPieces(Box<Formula<T>>, BTreeSet<String>),
 }
 
 /// The rows that a formula is evaluated on.
@@ -36,6 +41,13 @@ pub trait Rows<T> {
     fn count(&self) -> usize;
     fn column(&self, name: &str, of_type: Type) -> Computed;
     fn truths(&self, condition: &T) -> Result<Computed, Error>;
+    /// The values of a formula that reads these `columns`, in some of the rows.
+    fn piece(
+        &self,
+        formula: &Formula<T>,
+        columns: &BTreeSet<String>,
+        rows: Range<usize>,
+    ) -> Result<Computed, Error>;
 }
 
 impl<T> Formula<T> {
@@ -75,7 +87,14 @@ impl<T> Formula<T> {
             }
             condition => (Type::Bool, Step::Condition(bind_condition(condition, fields)?.into())),
         };
-        Ok(Self { of_type, step })
+        let whole = Self { of_type, step };
+        Ok(match of_type.is_string() && is_deeper(expression, DEEPEST_AT_ONCE) {
+            true => Self {
+                of_type,
+                step: Step::InPieces(whole.into(), with_digits(&expression.columns(), fields)),
+            },
+            false => whole,
+        })
     }
 
     pub fn compute(&self, rows: &impl Rows<T>) -> Result<Computed, Error> {
@@ -87,6 +106,14 @@ impl<T> Formula<T> {
             Step::Literal(literal) => Computed::of_literal(literal, rows.count()),
             Step::Condition(condition) => rows.truths(condition)?,
             Step::Call(function, parts) => call(function, parts.iter().map(|part| part.compute(rows)))?,
+            Step::InPieces(whole, _) if rows.count() <= ROWS_IN_A_PIECE => whole.compute(rows)?,
+            Step::InPieces(whole, columns) => {
+                let piece =
+                    |first| rows.piece(whole, columns, first..rows.count().min(first + ROWS_IN_A_PIECE));
+                Computed::concat(
+                    &(0..rows.count()).step_by(ROWS_IN_A_PIECE).map(piece).collect::<Result<Vec<_>, _>>()?,
+                )
+            }
         };
         Ok(computed.widened(self.of_type))
     }
@@ -106,6 +133,7 @@ impl<T> Formula<T> {
         match &self.step {
             Step::Column(..) | Step::Trimmed(_) | Step::Literal(_) => false,
             Step::Condition(condition) => of_condition(condition),
+            Step::InPieces(whole, _) => whole.may_fail(of_condition),
             Step::Call(_, parts) => {
                 let is_float = |part: &Self| matches!(part.of_type, Type::Float | Type::Float32);
                 // A chain of arithmetic is exact until it meets a float.
@@ -119,6 +147,7 @@ impl<T> Formula<T> {
         match &self.step {
             Step::Literal(_) => true,
             Step::Call(_, parts) => parts.iter().all(Self::is_constant),
+            Step::InPieces(whole, _) => whole.is_constant(),
             _ => false,
         }
     }
@@ -179,5 +208,12 @@ fn for_parts(function: &Function, parts: &[Expression], fields: &[Field]) -> Res
     Ok(if parts.iter().any(is_id) { Function::BestId(better) } else { function.clone() })
 }
 
+fn is_deeper(expression: &Expression, levels: usize) -> bool {
+    expression.parts().iter().any(|part| levels == 0 || is_deeper(part, levels - 1))
+}
+
+/// A formula of strings with more levels than this is computed for so many rows at a time.
+const DEEPEST_AT_ONCE: usize = 3;
+const ROWS_IN_A_PIECE: usize = 1024;
 /// A literal is copied for each row.
 const LONGEST_TEXT: usize = 256;

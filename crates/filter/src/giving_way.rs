@@ -1,12 +1,12 @@
 //! Short decimals that were read from text give way to doubles in an expression that could not keep them exact.
 //!
 //! Beside a float of 32 bits they would be rounded to 7 digits, and a product of three could pass 38. Their files declare no type, so
-//! nobody has asked for either.
+//! nobody has asked for either. Their totals do the same, also in the jobs that use them.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
-use phantom_format::columns::{Field, Kind, decimal};
+use phantom_format::columns::{Field, Kind, Origin, decimal};
 
 use crate::decimals::is_decimal;
 use crate::expression::{Expression, Function, Operation, Sign};
@@ -25,7 +25,8 @@ struct Makeup {
 }
 
 fn is_from_text(field: &Field) -> bool {
-    field.kind == Kind::Float && field.places.is_some() && field.precision.is_none()
+    let is_as_read = field.places.is_some() && field.precision.is_none();
+    field.kind == Kind::Float && (is_as_read || field.origin == Some(Origin::Text))
 }
 
 /// That of an expression, unless some part of it must give way.
@@ -33,7 +34,7 @@ fn makeup(expression: &Expression, fields: &[Field]) -> Option<Makeup> {
     let (operation, parts) = match expression {
         Expression::Operation(operation, parts) => (operation, parts),
         Expression::Operand(Operand::Column(name)) if let Ok(field) = field_named(name, fields) => {
-            let factors = is_decimal(name, fields).into();
+            let factors = if is_decimal(name, fields) { 1 + usize::from(field.more_factors) } else { 0 };
             return Some(Makeup { has_text: is_from_text(field), has_float32: field.is_float32, factors });
         }
         Expression::Operand(_) => return Some(Makeup::default()),
@@ -52,6 +53,11 @@ fn makeup(expression: &Expression, fields: &[Field]) -> Option<Makeup> {
         Operation::Compute(_) => Some(all),
         _ => Some(Makeup::default()),
     }
+}
+
+/// The most decimal columns in one product of an expression's value, if any of it comes from text.
+pub fn factors_of_text(expression: &Expression, fields: &[Field]) -> Option<u8> {
+    makeup(expression, fields).filter(|it| it.has_text && it.factors > 0).map(|it| it.factors as u8)
 }
 
 /// Whether they give way in an expression.

@@ -167,10 +167,11 @@ impl Rows<'_> {
         for exported in &self.table.results {
             let result = self.result(exported.output).await?;
             let kind = |it: &ResultColumn| if it.holds_keys { self.ids.kind() } else { it.column.kind() };
-            let membership = result.columns.is_empty().then_some((Kind::Bool, None));
+            let membership = result.columns.is_empty().then_some((Kind::Bool, None, None));
             // A result of an earlier release may lack the last columns that its job now names.
-            let types = result.columns.iter().map(|it| (kind(it), it.precision)).chain(membership);
-            let field = |(name, (kind, precision))| Field { precision, ..Field::new(name, kind) };
+            let types = result.columns.iter().map(|it| (kind(it), it.precision, it.origin)).chain(membership);
+            let field =
+                |(name, (kind, precision, origin))| Field { precision, origin, ..Field::new(name, kind) };
             fields.extend(exported.names.iter().zip(types).map(field));
         }
         fields.extend(decimal::merged_fields(&self.property_fields()));

@@ -13,7 +13,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use phantom_format::columns::decimal::Precision;
-use phantom_format::columns::{Column, Field, Kind, Value};
+use phantom_format::columns::{Column, Field, Kind, Origin, Value};
 use phantom_format::jobs::UsedResult;
 use phantom_protocol::memory::FILTER_WINDOW;
 use phantom_protocol::{Directory, Fault, used_output};
@@ -79,6 +79,7 @@ struct Numbers<'a> {
     name: &'a str,
     column: Column,
     meaning: Meaning,
+    origin: Option<Origin>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -147,6 +148,8 @@ impl<'a> UsedColumns<'a> {
             } else {
                 None
             },
+            origin: numbers.origin,
+            is_float32: numbers.origin == Some(Origin::Float32),
             // An aggregate of an untyped column is stored as integers.
             is_untyped: matches!(&numbers.column, Column::Int(_) if numbers.meaning == Meaning::Themselves)
                 && numbers.column.null_count() == numbers.column.len(),
@@ -197,15 +200,15 @@ impl<'a> UsedColumns<'a> {
         self.stretch = self.next..self.order.len().min(self.next + cells.div_ceil(count));
         self.numbers.clear();
         let indices = &self.order[self.stretch.clone()];
-        let mut add = |name, meaning, copy: &dyn Fn() -> Column| {
+        let mut add = |name, meaning, origin, copy: &dyn Fn() -> Column| {
             let column = with_room(2 * size_of::<u64>() * indices.len(), copy);
-            self.numbers.push(Numbers { name, column, meaning });
+            self.numbers.push(Numbers { name, column, meaning, origin });
         };
         let as_numbers = |is_kept: &dyn Fn(u32) -> bool| {
             Column::Int(indices.iter().map(|&index| is_kept(index).then_some(i64::from(index))).collect())
         };
         if self.reads_own_id {
-            add("id", Meaning::Indices, &|| as_numbers(&|_| true));
+            add("id", Meaning::Indices, None, &|| as_numbers(&|_| true));
         }
         for (&output, wanted) in &self.wanted {
             let result = match self.elsewhere.joined.get(&(output, self.shard.route.shard)) {
@@ -215,7 +218,9 @@ impl<'a> UsedColumns<'a> {
             };
             for &(name, what) in wanted {
                 let Wanted::Column(at) = what else {
-                    add(name, Meaning::Indices, &|| as_numbers(&|index| result.has_row.get(index as usize)));
+                    add(name, Meaning::Indices, None, &|| {
+                        as_numbers(&|index| result.has_row.get(index as usize))
+                    });
                     continue;
                 };
                 let Some(stored) = result.columns.get(at) else { continue };
@@ -225,7 +230,9 @@ impl<'a> UsedColumns<'a> {
                 } else {
                     stored.precision.map_or(Meaning::Themselves, Meaning::Decimals)
                 };
-                add(name, meaning, &|| stored.column.take(indices.iter().map(|&index| result.row_of(index))));
+                add(name, meaning, stored.origin, &|| {
+                    stored.column.take(indices.iter().map(|&index| result.row_of(index)))
+                });
             }
         }
         Ok(())

@@ -6,13 +6,13 @@
 
 /// A node's folder: the pack files, the file of values, and every kind of blob that a pack may hold. Raise it
 /// whenever [`SHARD`] or [`OUTPUT`] is raised too, so that an older node does not start on the newer blobs.
-pub const NODE_FOLDER: Format = Format { name: "node folder", oldest: 1, current: 5 };
+pub const NODE_FOLDER: Format = Format { name: "node folder", oldest: 1, current: 6 };
 /// The pieces of a shard: keys, string ids, topology, the order of rows and edge columns, and the splits of a vertex table.
 pub const SHARD: Format = Format { name: "shard", oldest: 1, current: 3 };
 /// One job's output for one shard. Clients read it too.
-pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 5 };
+pub const OUTPUT: Format = Format { name: "output", oldest: 1, current: 6 };
 /// The catalogue in any store or backup: its head, its log, and the coordinator's records in that log.
-pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 15 };
+pub const CATALOGUE: Format = Format { name: "catalogue", oldest: 1, current: 16 };
 /// The `cluster.json` in the folder of a local cluster.
 pub const LOCAL_CLUSTER: Format = Format { name: "local cluster", oldest: 1, current: 3 };
 /// Everything that nodes and coordinators send each other. Both ends must have the same version.

@@ -23,7 +23,7 @@ pub(crate) struct TimeColumn<'g> {
 
 impl<'g> TimeColumn<'g> {
     pub fn named(graph: &Subgraph<'g>, name: &str) -> Result<Self> {
-        static UNUSED: Used = Used(BTreeMap::new());
+        static UNUSED: Used = Used { columns: BTreeMap::new(), from_text: BTreeMap::new() };
         let column = match graph.graph.edge_columns.get(name) {
             Some(column) => Expression::OfRow(Expression::Property(column).into()),
             None => Expression::parse(graph.graph, &UNUSED, name, Scope::Row)?,

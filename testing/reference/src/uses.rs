@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result, ensure};
 use arrow_schema::DataType;
 use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use phantom_format::columns::Origin;
 use phantom_format::jobs::{Id, Job, Target};
 
 use crate::filter::Used;
@@ -54,17 +55,22 @@ impl Used {
                 };
             }
         }
-        self.0.extend(names.map(|name| format!("{alias}.{name}")).zip(columns));
+        self.columns.extend(names.map(|name| format!("{alias}.{name}")).zip(columns));
     }
 
     fn add(&mut self, graph: &Graph, alias: &str, file: &Path) -> Result<()> {
         let reader = ParquetRecordBatchReaderBuilder::try_new(File::open(file)?)?;
         let names: Vec<_> =
             reader.schema().fields().iter().map(|field| format!("{alias}.{}", field.name())).collect();
-        for (name, field) in names.iter().zip(reader.schema().fields()) {
+        let origins = reader.schema().metadata().get(Origin::KEY).map(|it| serde_json::from_str(it));
+        let origins: BTreeMap<String, Origin> = origins.transpose()?.unwrap_or_default();
+        let origins =
+            Vec::from_iter(reader.schema().fields().iter().map(|it| origins.get(it.name()).copied()));
+        for ((name, field), &origin) in names.iter().zip(reader.schema().fields()).zip(&origins) {
+            self.from_text.extend((origin == Some(Origin::Text)).then(|| (name.clone(), 1)));
             let mut column = vec![Value::Null; graph.ids().len()];
-            column.push(example(field.data_type()));
-            self.0.entry(name.clone()).or_insert(column);
+            column.push(narrowed(example(field.data_type()), origin));
+            self.columns.entry(name.clone()).or_insert(column);
         }
         for batch in reader.build()? {
             let batch = batch?;
@@ -77,12 +83,20 @@ impl Used {
                 );
                 // A result of another snapshot may have vertices that this one has not.
                 let Some(vertex) = graph.numbering.find(id) else { continue };
-                for (name, column) in names.iter().zip(batch.columns()) {
-                    self.0.get_mut(name).expect("it was just added")[vertex] = value(column, row)?;
+                for ((name, column), &origin) in names.iter().zip(batch.columns()).zip(&origins) {
+                    self.columns.get_mut(name).expect("it was just added")[vertex] =
+                        narrowed(value(column, row)?, origin);
                 }
             }
         }
         Ok(())
+    }
+}
+
+fn narrowed(value: Value, origin: Option<Origin>) -> Value {
+    match (value, origin) {
+        (Value::Float(float), Some(Origin::Float32)) => Value::Float32(float as f32),
+        (value, _) => value,
     }
 }
 

@@ -125,9 +125,9 @@ pub async fn for_each_table<E: From<Error>>(
         .buffered(SHARDS_AHEAD);
 
     while let Some((ids, values, properties)) = shards.try_next().await? {
-        let precisions = Vec::from_iter(values.iter().map(|it| it.precision));
+        let types = Vec::from_iter(values.iter().map(|it| (it.precision, it.origin)));
         let columns = [ids].into_iter().chain(lookup.show(values).await?).chain(properties).collect();
-        visit(Table::new(manifest, &precisions, with, columns)?).await?;
+        visit(Table::new(manifest, &types, with, columns)?).await?;
     }
     Ok(())
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use phantom_api::{ErrorKind, Manifest, Result};
 use phantom_format::columns::decimal::Precision;
-use phantom_format::columns::{Column, Field, decimal};
+use phantom_format::columns::{Column, Field, Origin, decimal};
 
 use super::file::{Destination, ResultFile};
 use super::source::damaged;
@@ -24,16 +24,16 @@ impl Table {
         ResultFile::create(destination, &self.fields)?.append(self.columns).await?.commit().await
     }
 
-    /// `precisions` has one for each of the job's own columns. A result of an earlier release may lack the last that its job now names.
+    /// `types` has one for each of the job's own columns. A result of an earlier release may lack the last that its job now names.
     pub(super) fn new(
         manifest: &Manifest,
-        precisions: &[Option<Precision>],
+        types: &[(Option<Precision>, Option<Origin>)],
         with: &[String],
         columns: Vec<Column>,
     ) -> Result<Self> {
         let names = ["id"]
             .into_iter()
-            .chain(manifest.columns.iter().take(precisions.len()).chain(with).map(String::as_str));
+            .chain(manifest.columns.iter().take(types.len()).chain(with).map(String::as_str));
         if names.clone().count() + manifest.decimals.len() != columns.len() {
             return Err(damaged("its columns are not those of its manifest"));
         }
@@ -51,7 +51,7 @@ impl Table {
             ..Field::new(name, column.kind())
         };
         let mut fields = Vec::from_iter(names.flat_map(with_digits).flatten().zip(&columns).map(field));
-        fields[1..].iter_mut().zip(precisions).for_each(|(field, &precision)| field.precision = precision);
+        fields[1..].iter_mut().zip(types).for_each(|(field, &it)| (field.precision, field.origin) = it);
         let columns =
             decimal::merge(&fields, columns).map_err(|reason| ErrorKind::Invalid.because(reason))?;
         Ok(Self { fields: decimal::merged_fields(&fields), columns })

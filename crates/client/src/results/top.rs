@@ -82,7 +82,7 @@ pub async fn top(
         let found: Vec<_> = rows
             .values
             .iter()
-            .map(|value| (value.column.kind(), value.holds_keys, value.precision))
+            .map(|value| (value.column.kind(), value.holds_keys, value.precision, value.origin))
             .collect();
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
@@ -102,18 +102,19 @@ pub async fn top(
     }
 
     let best = best.into_sorted_vec();
-    let values =
-        schema.unwrap_or_default().into_iter().enumerate().map(|(number, (kind, holds_keys, precision))| {
+    let values = schema.unwrap_or_default().into_iter().enumerate().map(
+        |(number, (kind, holds_keys, precision, origin))| {
             let column = Column::from_values(kind, best.iter().map(|row| row.numbers[number].value()));
-            ResultColumn { column, holds_keys, precision }
-        });
+            ResultColumn { column, holds_keys, precision, origin }
+        },
+    );
     let values = Vec::from_iter(values);
-    let precisions = Vec::from_iter(values.iter().map(|it| it.precision));
+    let types = Vec::from_iter(values.iter().map(|it| (it.precision, it.origin)));
     let mut lookup = IdLookup::new(manifest, fetch);
     let mut columns = vec![lookup.ids(Column::ints(best.iter().map(|row| row.key).collect())).await?];
     columns.extend(lookup.show(values).await?);
     columns.extend(properties(manifest, fetch, &best).await?);
-    Table::new(manifest, &precisions, with, columns)
+    Table::new(manifest, &types, with, columns)
 }
 
 /// Fetches the properties of the `best` rows shard by shard, and puts them back in those rows' order.

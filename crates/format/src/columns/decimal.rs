@@ -163,7 +163,7 @@ pub fn merged_fields(fields: &[Field]) -> Vec<Field> {
         }
         None => Field::new(&field.name, field.kind),
     };
-    paired(fields, std::iter::repeat(())).map(merged).collect()
+    paired(fields, std::iter::repeat(())).map(|it| Field { origin: it.0.origin, ..merged(it) }).collect()
 }
 
 /// Makes one column of each decimal and its digits. One of unknown precision stays floats, and fails if that would round it.

@@ -77,6 +77,21 @@ impl std::str::FromStr for Kind {
     }
 }
 
+/// Where the numbers of a result come from, if an expression treats them otherwise than their type says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Origin {
+    /// Doubles that are widened floats of 32 bits.
+    Float32,
+    /// Decimals that come from amounts in text.
+    Text,
+}
+
+impl Origin {
+    /// The key in a result's Parquet metadata whose value is a JSON object with that of each column that has one.
+    pub const KEY: &str = "phantom.origins";
+}
+
 /// A column's name and kind.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
@@ -109,6 +124,12 @@ pub struct Field {
     /// Whether it stands for ids. Those of a `char(n)` have lost their padding, so any padded column does too beside them.
     #[serde(skip)]
     pub is_id: bool,
+    /// That of a result's column, for its Parquet file to record.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+    /// For a total of products, how many more decimal columns than one it stands for in a product.
+    #[serde(skip)]
+    pub more_factors: u8,
 }
 
 impl Field {
@@ -125,6 +146,8 @@ impl Field {
             may_be_decimal: false,
             is_padded: false,
             is_id: false,
+            origin: None,
+            more_factors: 0,
         }
     }
 

@@ -8,7 +8,7 @@ use phantom_runtime::varint;
 use phantom_runtime::version::OUTPUT;
 
 use crate::columns::decimal::{self, Precision};
-use crate::columns::{Bitmap, Column};
+use crate::columns::{Bitmap, Column, Origin};
 use crate::graph::codec::{Malformed, Reader, ensure, put_version};
 use crate::graph::shard::MAX_SHARD_VERTICES;
 use crate::graph::stretch::Stretch;
@@ -27,6 +27,8 @@ const DATES: u8 = 6;
 const TIMESTAMPS: u8 = 7;
 const BOOLEANS: u8 = 8;
 const DECIMALS: u8 = 9;
+const SINGLES: u8 = 10;
+const AMOUNTS: u8 = 11;
 /// Is added to the tag of a column that may hold NULLs.
 const NULLABLE: u8 = 0x80;
 
@@ -69,6 +71,10 @@ pub enum Values {
     Booleans(Bitmap),
     /// Decimals, in units of their last place. Version 4 had none.
     Decimals(Precision, Vec<i128>),
+    /// Floats of 32 bits, which expressions treat as such. Version 5 had none, and kept them as doubles.
+    Singles(Vec<f32>),
+    /// Decimals that come from amounts in text. Version 5 had none, and kept them as other decimals.
+    Amounts(Precision, Vec<i128>),
 }
 
 /// One of the columns that a job computed, with a value for each row of its [`Part`].
@@ -80,11 +86,13 @@ pub struct ResultColumn {
     pub holds_keys: bool,
     /// If it is a decimal, its precision. The column is then text, as a [merged](decimal::merge) decimal is.
     pub precision: Option<Precision>,
+    /// Where its numbers come from, if that matters.
+    pub origin: Option<Origin>,
 }
 
 impl From<Column> for ResultColumn {
     fn from(column: Column) -> Self {
-        Self { column, holds_keys: false, precision: None }
+        Self { column, holds_keys: false, precision: None, origin: None }
     }
 }
 
@@ -97,7 +105,7 @@ impl Part {
     /// About how much its columns take once they are [widened](Self::into_columns).
     pub fn widened_bytes(&self) -> usize {
         let text = |column: &PartColumn| match &column.values {
-            Values::Decimals([_, scale], units) => {
+            Values::Decimals([_, scale], units) | Values::Amounts([_, scale], units) => {
                 let digits = |units: &i128| units.unsigned_abs().checked_ilog10().unwrap_or(0) as usize + 1;
                 units.iter().map(|units| digits(units).max((*scale).into()) + "-0.".len()).sum()
             }
@@ -155,10 +163,11 @@ impl PartColumn {
     /// The column of some `numbers`, unless one of them is an overflow.
     pub fn of_cells(numbers: Numbers, cells: &[Cell]) -> Option<Self> {
         let units = || cells.iter().filter_map(|&cell| Units(cell).get());
+        let floats = || cells.iter().filter_map(|cell| Number(cell[0]).get());
         let values = match numbers {
-            Numbers::Floats | Numbers::Singles => {
-                Values::Doubles(cells.iter().filter_map(|cell| Number(cell[0]).get()).collect())
-            }
+            Numbers::Floats => Values::Doubles(floats().collect()),
+            Numbers::Singles => Values::Singles(floats().map(|it| it as f32).collect()),
+            Numbers::Amounts { .. } => Values::Amounts(numbers.precision()?, units().collect()),
             Numbers::Booleans => Values::Booleans(units().map(|it| it != 0).collect()),
             Numbers::Integers | Numbers::Nulls => Values::Integers(units().map(|it| it as i64).collect()),
             Numbers::Decimals(precision) => Values::Decimals(precision, units().collect()),
@@ -172,14 +181,21 @@ impl PartColumn {
 
     pub(super) fn widen(self) -> ResultColumn {
         let holds_keys = matches!(self.values, Values::Keys(_));
-        let precision = if let Values::Decimals(precision, _) = self.values { Some(precision) } else { None };
+        let (precision, origin) = match self.values {
+            Values::Decimals(precision, _) => (Some(precision), None),
+            Values::Amounts(precision, _) => (Some(precision), Some(Origin::Text)),
+            Values::Singles(_) => (None, Some(Origin::Float32)),
+            _ => (None, None),
+        };
         let mut column = match self.values {
             Values::Booleans(truths) => Column::Bool(truths.as_arrow().clone().into()),
-            Values::Decimals([_, scale], units) => {
+            Values::Decimals([_, scale], units) | Values::Amounts([_, scale], units) => {
                 Column::Text(units.into_iter().map(|it| Some(decimal::of_units(it, scale.into()))).collect())
             }
             Values::Counts(counts) => Column::ints(counts.into_iter().map(i64::from).collect()),
-            Values::Reals(reals) => Column::floats(reals.into_iter().map(f64::from).collect()),
+            Values::Reals(reals) | Values::Singles(reals) => {
+                Column::floats(reals.into_iter().map(f64::from).collect())
+            }
             Values::Doubles(doubles) => Column::floats(doubles),
             Values::Dates(days) => Column::Date(days.into()),
             Values::Timestamps(times) => Column::Timestamp(times.into()),
@@ -189,7 +205,7 @@ impl PartColumn {
             let mut positions = 0..;
             column = column.take((0..present.len()).map(|row| present.get(row).then(|| positions.next())?));
         }
-        ResultColumn { column, holds_keys, precision }
+        ResultColumn { column, holds_keys, precision, origin }
     }
 
     pub(super) fn put(&self, out: &mut Vec<u8>, rows: usize) {
@@ -203,6 +219,8 @@ impl PartColumn {
             Values::Timestamps(times) => (TIMESTAMPS, times.len()),
             Values::Booleans(truths) => (BOOLEANS, truths.len()),
             Values::Decimals(_, units) => (DECIMALS, units.len()),
+            Values::Singles(singles) => (SINGLES, singles.len()),
+            Values::Amounts(_, units) => (AMOUNTS, units.len()),
         };
         if let Some(present) = &self.present {
             out.push(tag | NULLABLE);
@@ -215,13 +233,15 @@ impl PartColumn {
         match &self.values {
             Values::Counts(counts) => packed::put(out, counts),
             Values::Keys(keys) => put_around_mode(out, keys, keys::put),
-            Values::Reals(reals) => put_around_mode(out, bytemuck::cast_slice(reals), packed::put),
+            Values::Reals(reals) | Values::Singles(reals) => {
+                put_around_mode(out, bytemuck::cast_slice(reals), packed::put)
+            }
             Values::Integers(integers) => put_halves(out, integers),
             Values::Doubles(doubles) => put_around_mode(out, bytemuck::cast_slice(doubles), put_halves),
             Values::Dates(days) => packed::put(out, bytemuck::cast_slice(days)),
             Values::Timestamps(times) => put_halves(out, times),
             Values::Booleans(truths) => _ = put_set(out, truths),
-            Values::Decimals(precision, units) => {
+            Values::Decimals(precision, units) | Values::Amounts(precision, units) => {
                 out.extend(precision);
                 // The sign goes last, so that a small negative number has no high bits either.
                 for shift in [0, 64] {
@@ -247,7 +267,11 @@ impl PartColumn {
             DATES => Values::Dates(bytemuck::cast_vec(packed::read_some(reader, wanted)?)),
             TIMESTAMPS => Values::Timestamps(read_halves(reader, wanted)?),
             BOOLEANS => Values::Booleans(read_set(reader, wanted)?.0),
-            DECIMALS => read_decimals(reader, wanted)?,
+            DECIMALS => read_decimals(reader, wanted, Values::Decimals)?,
+            SINGLES => {
+                Values::Singles(bytemuck::cast_vec(read_around_mode(reader, wanted, packed::read_some)?))
+            }
+            AMOUNTS => read_decimals(reader, wanted, Values::Amounts)?,
             _ => return Err(Malformed::Invalid("a part's values are of no known kind")),
         };
         Ok(Self { present, values })
@@ -262,15 +286,16 @@ fn read_keys(reader: &mut Reader, wanted: Stretch) -> Result<Vec<i64>, Malformed
     Ok(keys)
 }
 
-fn read_decimals(reader: &mut Reader, wanted: Stretch) -> Result<Values, Malformed> {
+fn read_decimals(
+    reader: &mut Reader,
+    wanted: Stretch,
+    values: fn(Precision, Vec<i128>) -> Values,
+) -> Result<Values, Malformed> {
     let [digits, scale] = [reader.byte()?, reader.byte()?];
     ensure((scale.max(1)..=decimal::MOST_DIGITS as u8).contains(&digits), "a decimal has no such precision")?;
     let words = read_halves(reader, wanted)?.into_iter().zip(read_halves(reader, wanted)?);
     let signs_last = words.map(|(low, high)| u128::from(high as u64) << 64 | u128::from(low as u64));
-    Ok(Values::Decimals(
-        [digits, scale],
-        signs_last.map(|it| (it >> 1) as i128 ^ -((it & 1) as i128)).collect(),
-    ))
+    Ok(values([digits, scale], signs_last.map(|it| (it >> 1) as i128 ^ -((it & 1) as i128)).collect()))
 }
 
 /// The high halves of counts are mostly zero, as are the low halves of whole floats, and then pack into almost nothing.

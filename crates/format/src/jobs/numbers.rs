@@ -71,6 +71,13 @@ pub enum Numbers {
     Integers,
     /// Decimals, in units of their last place.
     Decimals(Precision),
+    /// Decimals that come from amounts in text, and so have no type that a file declares.
+    Amounts {
+        /// They are in units of the last of so many places.
+        places: u8,
+        /// The most decimal columns in one product that went into them.
+        factors: u8,
+    },
     /// Days since 1970.
     Dates,
     /// Microseconds since 1970.
@@ -97,7 +104,11 @@ impl Numbers {
 
     /// That of decimals.
     pub fn precision(self) -> Option<Precision> {
-        if let Self::Decimals(precision) = self { Some(precision) } else { None }
+        match self {
+            Self::Decimals(precision) => Some(precision),
+            Self::Amounts { places, .. } => Some([USUAL_DIGITS as u8, places]),
+            _ => None,
+        }
     }
 
     /// The cells of a NULL and of an overflow.
@@ -142,6 +153,7 @@ impl Numbers {
             Self::Timestamps => [5, 0, 0],
             Self::Singles => [6, 0, 0],
             Self::Nulls => [7, 0, 0],
+            Self::Amounts { places, factors } => [8, factors, places],
         }
     }
 
@@ -156,6 +168,7 @@ impl Numbers {
             Self::Timestamps,
             Self::Singles,
             Self::Nulls,
+            Self::Amounts { places: scale, factors: digits },
         ];
         all.get(usize::from(code)).copied()
     }

@@ -381,8 +381,7 @@ impl Function {
             Self::Count => [count, 0],
             Self::Sum | Self::Total if is_float => float(sums_of(totals.state).0.value()),
             Self::Sum | Self::Total => {
-                let fits =
-                    |&sum: &i128| matches!(numbers, Numbers::Decimals(_)) || i64::try_from(sum).is_ok();
+                let fits = |&sum: &i128| numbers.precision().is_some() || i64::try_from(sum).is_ok();
                 totals.exact_sum().to_i128().filter(fits).map_or(Units::OVERFLOWED, Units::of).0
             }
             Self::Average => float(totals.mean(numbers)),

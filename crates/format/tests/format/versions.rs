@@ -49,7 +49,7 @@ fn shards_are_encoded_as_their_version_says() {
     bundle.add(1, Form::Parquet, b"PAR1");
     bundle.add(0, Form::Encoded, &[7]);
     bytes.extend(bundle.finish().1);
-    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (5, 3, 2_755_250_888), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, SHARD.current, checksum(&bytes)), (6, 3, 2_755_250_888), "{ADVICE}");
 }
 
 #[test]
@@ -70,10 +70,12 @@ fn outputs_are_encoded_as_their_version_says() {
             Values::Timestamps(numbers().map(|number| (number as i64 - 9) << 40).collect()).into(),
             Values::Booleans(numbers().map(|number| number % 2 == 0).collect()).into(),
             Values::Decimals([38, 2], numbers().map(|number| (number as i128 - 9) << 60).collect()).into(),
+            Values::Singles(numbers().map(|number| number as f32 / 7.0).collect()).into(),
+            Values::Amounts([38, 2], numbers().map(|number| number as i128 - 9).collect()).into(),
         ];
         for count in 0..=columns.len() {
             bytes.extend(Part { rows: rows.clone(), columns: columns[..count].to_vec() }.encode());
         }
     }
-    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (5, 5, 2_777_761_819), "{ADVICE}");
+    assert_eq!((NODE_FOLDER.current, OUTPUT.current, checksum(&bytes)), (6, 6, 1_186_605_328), "{ADVICE}");
 }

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use phantom_algorithms::Registry;
 use phantom_bsp::{Error, Frame, FrameReader, Outbox, Rounds};
 use phantom_filter::{Filter, Quantity};
+use phantom_format::columns::Origin;
 use phantom_format::columns::decimal::Precision;
 use phantom_format::columns::{Bitmap, Column};
 use phantom_format::graph::ResultColumn;
@@ -174,22 +175,26 @@ impl Join<'_> {
                 shards.push(read(&shard, result, wanted).await?);
             }
             // Every node is sent a message, even with no rows, and so learns the types of the columns.
-            let send = |(ids, columns, precisions): &Read, outbox: &Outbox| {
+            let send = |(ids, columns, types): &Read, outbox: &Outbox| {
                 let keys = keys_of(ids);
                 rows_by_owner(&keys, nodes).into_iter().enumerate().try_for_each(|(owner, rows)| {
                     let owners = rows.iter().map(|&row| keys[row as usize]).collect();
                     outbox.send(
                         owner,
-                        &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::new(precisions)),
+                        &Rows::<Key> { owners, columns: take(columns, &rows) }.put(Frame::new(types)),
                     )
                 })
             };
             let found = Mutex::new(Vec::new());
             let look_up = |message: &mut FrameReader| {
-                let precisions: Vec<Option<Precision>> = message.value()?;
+                let types: Vec<Type> = message.value()?;
                 let Rows { owners, columns } = Rows::<Key>::take(message)?;
-                let typed = |(column, precision): (Column, _)| ResultColumn { precision, ..column.into() };
-                *empty.lock() = take(&columns, &[]).into_iter().zip(precisions).map(typed).collect();
+                let typed = |(column, (precision, origin)): (Column, _)| ResultColumn {
+                    precision,
+                    origin,
+                    ..column.into()
+                };
+                *empty.lock() = take(&columns, &[]).into_iter().zip(types).map(typed).collect();
                 let place_of = |(key, row)| match index.find(key) {
                     Ok(place) => Some((place, Some(row))),
                     Err(respelled) => Some((respelled?, None)),
@@ -234,8 +239,9 @@ fn in_turns(routes: &[Route], most: usize, affordable: usize) -> impl Iterator<I
     routes.chunks(at_once).chain(std::iter::repeat(&[][..])).take(most.div_ceil(at_once))
 }
 
-/// The ids of one shard's rows of a result, its wanted columns as its user sees them, and the precisions of those that are decimals.
-type Read = (Column, Vec<Column>, Vec<Option<Precision>>);
+/// The ids of one shard's rows of a result, its wanted columns as its user sees them, and what more is known of those.
+type Read = (Column, Vec<Column>, Vec<Type>);
+type Type = (Option<Precision>, Option<Origin>);
 
 async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]) -> Result<Read, Fault> {
     let stored = shard.result(result.output).await?;
@@ -245,8 +251,8 @@ async fn read(shard: &ShardColumns<'_>, result: &ForeignResult, wanted: &[usize]
     for column in present.clone() {
         columns.push(directory::show(shard, &result.routes, column.clone(), Allowance::UNLIMITED).await?);
     }
-    let precisions = present.map(|column| column.precision).collect();
-    Ok((shard.ids().await?.filter(&stored.has_row), columns, precisions))
+    let types = present.map(|column| (column.precision, column.origin)).collect();
+    Ok((shard.ids().await?.filter(&stored.has_row), columns, types))
 }
 
 /// One shard's part of a result, from the pieces that have come. Columns that are not wanted stay empty.

@@ -180,7 +180,12 @@ async fn read_shard(
 
 fn decode(encoded: &[Bytes], meanings: &[Meaning]) -> Result<Vec<ResultColumn>, Fault> {
     let decode_one = |(bytes, &(holds_keys, precision)): (&Bytes, _)| {
-        Ok(ResultColumn { column: Column::decode(bytes).map_err(|_| malformed())?, holds_keys, precision })
+        Ok(ResultColumn {
+            column: Column::decode(bytes).map_err(|_| malformed())?,
+            holds_keys,
+            precision,
+            origin: None,
+        })
     };
     encoded.iter().zip(meanings).map(decode_one).collect()
 }

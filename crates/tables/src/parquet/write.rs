@@ -1,6 +1,6 @@
 //! Writes columns as a Parquet file that any reader understands.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -15,7 +15,7 @@ use parquet::file::metadata::KeyValue;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesBuilder};
 use parquet::file::writer::{SerializedFileWriter, SerializedRowGroupWriter};
 use parquet::schema::types::ColumnPath;
-use phantom_format::columns::{Column, Field, Kind};
+use phantom_format::columns::{Column, Field, Kind, Origin};
 use phantom_runtime::memory::with_room;
 use serde_json::json;
 
@@ -62,12 +62,12 @@ impl<W: Write + Send> ParquetWriter<W> {
 
     /// Starts a file of a job's result, whose first field is `id`.
     pub fn for_result(out: W, fields: &[Field]) -> io::Result<Self> {
-        Self::with_metadata(
-            out,
-            fields,
-            HashMap::from([("pandas".to_owned(), pandas_types(&fields[1..]))]),
-            usual_settings(),
-        )
+        let mut metadata = HashMap::from([("pandas".to_owned(), pandas_types(&fields[1..]))]);
+        let origins = BTreeMap::from_iter(fields.iter().filter_map(|it| Some((&it.name, it.origin?))));
+        if !origins.is_empty() {
+            metadata.insert(Origin::KEY.to_owned(), json!(origins).to_string());
+        }
+        Self::with_metadata(out, fields, metadata, usual_settings())
     }
 
     fn with_metadata(

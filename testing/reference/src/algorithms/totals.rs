@@ -47,7 +47,7 @@ pub fn calculate(
     rows: &[Row],
 ) -> Result<Vec<Option<Total>>> {
     let evaluate = |moved: usize, sign: f64| -> Result<Vec<Value>> {
-        let mut columns = Used(used.0.clone());
+        let mut columns = used.clone();
         for (number, (call, estimates)) in calls.iter().zip(estimates).enumerate() {
             let value = |(value, error): &Estimate| match value {
                 Value::Float(float) if number == moved && error.is_finite() => {
@@ -59,7 +59,10 @@ pub fn calculate(
             rows.iter().zip(estimates).for_each(|(&[.., at], estimate)| column[at] = value(estimate));
             // One more value gives the column its type, even if all others are NULL.
             column.push(example(call)?);
-            columns.0.insert(Outline::name_of(number), column);
+            let is_exact = matches!(call.function.as_str(), "sum" | "min" | "max" | "last");
+            let factors = call.argument.factors_of_text().filter(|_| is_exact);
+            columns.from_text.extend(factors.map(|factors| (Outline::name_of(number), factors)));
+            columns.columns.insert(Outline::name_of(number), column);
         }
         let expression = outline.over(graph, &columns, scope)?;
         rows.iter().map(|&row| expression.value(row)).collect()

@@ -120,7 +120,11 @@ pub fn double(value: &Value) -> Result<f64> {
 }
 
 fn single(value: &Value) -> Result<f32> {
-    Ok(if let Value::Int(integer) = value { *integer as f32 } else { double(value)? as f32 })
+    Ok(match value {
+        Value::Int(integer) => *integer as f32,
+        Value::Exact(_, Some(digits)) => digits.parse()?,
+        _ => double(value)? as f32,
+    })
 }
 
 fn integer(value: &Value) -> i64 {

@@ -6,11 +6,22 @@ impl Expression<'_> {
     pub(super) fn gives_way(&self) -> bool {
         let (values, conditions) = self.parts();
         let any = |test: fn(&Self) -> bool| values.iter().any(|value| value.has_value(test));
-        let has_text = any(|it| matches!(it, Self::Decimal(floats, _) if floats.is_from_text));
-        let has_single = any(|it| matches!(it, Self::Property(_)) && it.width() == Some(Width::Single));
+        let has_text = any(Self::is_from_text);
+        let has_single =
+            any(|it| matches!(it, Self::Property(_) | Self::Used(..)) && it.width() == Some(Width::Single));
         let factors = values.iter().map(|value| value.factors()).fold(self.factors(), usize::max);
         (has_text && (has_single || factors > 2))
             || values.iter().chain(&conditions).any(|part| part.gives_way())
+    }
+
+    /// Its factors, if it is a decimal that comes from text.
+    pub(crate) fn factors_of_text(&self) -> Option<usize> {
+        (self.width() == Some(Width::Decimal) && self.has_value(Self::is_from_text)).then(|| self.factors())
+    }
+
+    fn is_from_text(&self) -> bool {
+        matches!(self, Self::Decimal(floats, _) if floats.is_from_text)
+            || matches!(self, Self::Used(_, Some(_)))
     }
 
     /// Whether a column that its value is made of passes a `test`.
@@ -21,7 +32,8 @@ impl Expression<'_> {
     /// The most decimal columns in one product of its value.
     fn factors(&self) -> usize {
         match self {
-            Self::Decimal(..) | Self::Used(_) => usize::from(self.width() == Some(Width::Decimal)),
+            Self::Used(_, Some(factors)) => *factors,
+            Self::Decimal(..) | Self::Used(..) => usize::from(self.width() == Some(Width::Decimal)),
             Self::Arithmetic(first, rest) => rest.iter().fold(first.factors(), |all, (sign, next)| {
                 if *sign == '*' { all + next.factors() } else { all.max(next.factors()) }
             }),

@@ -24,8 +24,12 @@ use crate::property::Property;
 use crate::value::Value;
 
 /// Columns by their names, `alias.column`, with a value for every vertex. One more may follow, to give a column its type.
-#[derive(Default)]
-pub struct Used(pub(crate) BTreeMap<String, Vec<Value>>);
+#[derive(Clone, Default)]
+pub struct Used {
+    pub(crate) columns: BTreeMap<String, Vec<Value>>,
+    /// Those that are totals of amounts in text, with the most decimal columns in one product of each.
+    pub(crate) from_text: BTreeMap<String, usize>,
+}
 
 /// Which orders of its two sides make a comparison true.
 type Comparison = fn(Ordering) -> bool;
@@ -53,8 +57,8 @@ pub(crate) enum Expression<'g> {
     Property(&'g Property),
     /// The floats and the digits of a decimal column.
     Decimal(&'g Property, &'g Property),
-    /// A column of another job's result.
-    Used(&'g [Value]),
+    /// A column of another job's result, and its factors if it is [from text](Used::from_text).
+    Used(&'g [Value], Option<usize>),
     Id(&'g Graph),
     /// A column at the far end.
     Other(Box<Self>),
@@ -143,7 +147,7 @@ impl<'g> Expression<'g> {
             Self::Literal(value) => Width::of(value),
             Self::Property(property) => Width::of(property.example()),
             Self::Decimal(..) => Some(Width::Decimal),
-            Self::Used(values) => values.iter().find_map(Width::of),
+            Self::Used(values, _) => values.iter().find_map(Width::of),
             Self::Id(_) | Self::End(..) => None,
             Self::Other(inner) | Self::OfRow(inner) | Self::Abs(inner) => inner.width(),
             Self::Arithmetic(first, rest) => {
@@ -266,7 +270,7 @@ impl<'g> Expression<'g> {
         match self {
             Self::Literal(value) => visit(value),
             Self::Property(property) => visit(property.of(v)),
-            Self::Used(values) => visit(&values[v]),
+            Self::Used(values, _) => visit(&values[v]),
             _ => visit(&self.compute(row)?),
         }
     }

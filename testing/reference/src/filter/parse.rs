@@ -290,7 +290,13 @@ impl<'g> Parser<'g> {
 
     fn vertex_column(&self, name: &str) -> Result<Expression<'g>> {
         let property = stored(&self.graph.columns, name, self.gives_way);
-        match property.or(self.used.0.get(name).map(|values| Expression::Used(values))) {
+        let used = self.used.columns.get(name).map(|values| match self.used.from_text.get(name) {
+            Some(_) if self.gives_way => {
+                followed_by(Expression::Used(values, None), '*', Expression::Literal(Value::Float(1.0)))
+            }
+            factors => Expression::Used(values, factors.copied()),
+        });
+        match property.or(used) {
             Some(column) => Ok(column),
             None if name == "id" => Ok(Expression::Id(self.graph)),
             None => bail!("there is no column {name:?}"),
