@@ -97,10 +97,10 @@ def _in_row_order(columns: Mapping[Any, Any]) -> Mapping[Any, Any]:
             raise TypeError(f"the column `{name}` is a {type(values).__name__}; give a list of its values")
     indexes = {name: it.index for name, it in columns.items() if _is_a(it, "pandas", "Series")}
     for (one, labels), (other, other_labels) in pairwise(indexes.items()):
-        if not labels.equals(other_labels) and set(labels) == set(other_labels):
+        if not labels.equals(other_labels):
             raise ValueError(
-                f"`{one}` and `{other}` have their labels in different orders; give a DataFrame to match "
-                "their rows by label, or lists to match them by position"
+                f"`{one}` and `{other}` have other labels, or their labels in different orders; give a "
+                "DataFrame to match their rows by label, or lists to match them by position"
             )
     return columns
 

@@ -295,7 +295,7 @@ def test_totals_keep_what_they_come_from_in_values_and_in_jobs_that_use_them(
     assert rows_of(batch["a"])[0] == (0, fourth, True, Decimal("20000000.50"), pytest.approx(0.7))
     assert rows_of(batch["b"]) == [(0, 0)]
     for job in "ab":
-        (batch[job].export if is_exported else batch[job].save)(tmp_path / "out" / job)
+        batch[job].export(tmp_path / "out") if is_exported else batch[job].save(tmp_path / "out" / job)
     verify(tmp_path, jobs, "amount,coins")
 
     later = cluster.load(f"{name}-later", {"src": [0], "dst": [1]}, vertices)

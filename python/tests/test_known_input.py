@@ -7,6 +7,7 @@ from pathlib import Path
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from deltalake import write_deltalake
 from known_issues import column, known_issue, may_be_refused, must_not_fail_with
 
@@ -25,31 +26,33 @@ def times_of(graph: phantom.Graph) -> list[datetime]:
     return list(graph.edges_at([1]).sort_by("dst")["ts"].to_pylist())
 
 
-@known_issue("durations-compare-as-ticks")
 def test_a_duration_is_not_compared_in_its_writers_unit(cluster: phantom.Cluster, name: str) -> None:
     ages = pa.array([timedelta(days=10), timedelta(days=100)], pa.duration("us"))
-    with may_be_refused("`age`|duration"):
-        graph = cluster.load(name, EDGE, {"id": [1, 2], "age": ages})
-        assert column(graph.cc(where="age < 30 * 86400")) == [1]
+    accounts = {"id": [1, 2], "age": ages}
+    graph = cluster.load(name, EDGE, accounts)
+    for job in [graph.cc(where="age / 86400 < 30"), graph.aggregate({"new": "min(other.age) < 30 * 86400"})]:
+        with pytest.raises(phantom.JobFailed, match="counts microseconds"):
+            job.wait()
+    assert column(graph.cc(where="age > 0 AND age IS NOT NULL")) == [1, 2]
+    counted = cluster.load(f"{name}-counted", EDGE, accounts, types={"age": "int"})
+    assert column(counted.cc(where="age < 30 * 86400 * 1000000")) == [1]
 
 
-@known_issue("stale-zone-rules-shift-times")
 def test_a_named_zone_has_its_current_rules(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
     # Since tzdb 2026b, Vancouver stays seven hours behind UTC in winter.
     edges = text_file(tmp_path, "src,dst,ts", "1,2,2026-12-15 10:00:00 America/Vancouver")
-    with may_be_refused("Vancouver"):
-        graph = cluster.load(name, edges, edge_columns="ts")
-        assert times_of(graph) == [datetime.fromisoformat("2026-12-15 17:00+00:00")]
+    graph = cluster.load(name, edges, edge_columns="ts")
+    assert times_of(graph) == [datetime.fromisoformat("2026-12-15 17:00+00:00")]
 
 
-@known_issue("times-with-and-without-zones-mix")
 def test_times_with_and_without_zones_do_not_mix(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
     edges = text_file(tmp_path, "src,dst,ts", "1,2,2026-03-01 10:00:00+09:00", "1,3,2026-03-01 10:00:00")
-    with may_be_refused("zone"):
-        assert cluster.load(name, edges, edge_columns="ts").edge_columns["ts"] != "timestamp"
+    with pytest.raises(phantom.PhantomError, match="without one"):
+        cluster.load(name, edges, edge_columns="ts")
+    graph = cluster.load(name, edges, edge_columns="ts", types={"ts": "timestamp"})
+    assert [it.hour for it in times_of(graph)] == [1, 10]
 
 
-@known_issue("twelve-hour-times-are-refused")
 def test_times_on_a_clock_of_twelve_hours_load(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
     edges = text_file(tmp_path, "src,dst,ts", "1,2,1/31/2026 9:30:00 PM", "1,3,1/31/2026 12:15:00 AM")
     with must_not_fail_with("9:30:00 PM"):
@@ -57,7 +60,6 @@ def test_times_on_a_clock_of_twelve_hours_load(cluster: phantom.Cluster, name: s
     assert times_of(graph) == [datetime.fromisoformat(f"2026-01-31 {it}+00:00") for it in ("21:30", "00:15")]
 
 
-@known_issue("hive-calendar-shifts-dates")
 def test_an_old_date_of_hives_is_read_in_its_calendar(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -71,7 +73,6 @@ def test_an_old_date_of_hives_is_read_in_its_calendar(
         assert column(graph.cc(where="closed = '0001-01-01'")) == [1]
 
 
-@known_issue("short-dates-ordered-by-letters")
 def test_dates_with_short_years_are_not_ordered_by_letters(cluster: phantom.Cluster, name: str) -> None:
     graph = cluster.load(name, EDGE, {"id": [1, 2], "opened": ["31-08-22", "02-09-22"]})
     with may_be_refused("-0[89]-22"):
@@ -85,23 +86,22 @@ def test_a_payment_to_oneself_counts_in_sums_and_rows(cluster: phantom.Cluster, 
     assert sorted(graph.edges_at([1])["amount"].to_pylist()) == [5, 7]
 
 
-@known_issue("series-matched-by-position")
 def test_series_with_other_labels_are_not_matched_by_position(cluster: phantom.Cluster, name: str) -> None:
     accounts = {"id": pd.Series({"ann": 1, "bob": 2}), "risk": pd.Series({"bob": 9, "cy": 0})}
     with may_be_refused("labels|`id`"):
         assert column(cluster.load(name, EDGE, accounts).cc(where="risk = 9")) == [2]
 
 
-@known_issue("comma-in-id-column-means-two")
 def test_an_id_column_that_could_be_one_or_two_is_not_guessed(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
     edges = text_file(tmp_path, 'a,b,"a,b",dst', "1,2,x,y")
-    with may_be_refused("a,b"):
-        assert column(cluster.load(name, edges, src="a,b").cc()) == ["x", "y"]
+    with pytest.raises(phantom.PhantomError, match="names one column, and also several"):
+        cluster.load(name, edges, src="a,b")
+    assert column(cluster.load(name, edges, src='"a,b"').cc()) == ["x", "y"]
+    assert column(cluster.load(f"{name}-two", edges, src="a , b").cc()) == ["1:2", "y"]
 
 
-@known_issue("sample-within-one-field")
 def test_lines_inside_a_long_field_do_not_decide_a_type(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:

@@ -17,20 +17,22 @@ EDGE = {"src": [1], "dst": [2]}
 RING = {"src": [1, 2, 3], "dst": [2, 3, 1]}
 
 
-@known_issue("bare-days-read-as-seconds")
 @pytest.mark.parametrize("use", ["window", "difference"])
 def test_a_number_of_days_is_not_taken_for_seconds(cluster: phantom.Cluster, name: str, use: str) -> None:
     days = [datetime(2026, 3, day) for day in (2, 3, 4)]
     accounts = {"id": [1, 2, 3], "opened": [datetime(2026, 3, 1)] * 3, "closed": days}
     graph = cluster.load(name, {**RING, "day": days}, accounts, edge_columns="day")
-    with may_be_refused("(?i)second|interval|unit"):
+
+    def ask(day: int) -> list[Any]:
         if use == "window":
-            assert column(graph.cycles(3, time="day", window=7)) == [1]
-        else:
-            assert column(graph.cc(where="closed - opened <= 2")) == [1, 2]
+            return column(graph.cycles(3, time="day", window=2 * day))
+        return column(graph.cc(where=f"closed - opened <= {2 * day}"))
+
+    with pytest.raises(phantom.JobFailed, match="is in seconds"):
+        ask(1)
+    assert ask(86400) == ([1] if use == "window" else [1, 2])
 
 
-@known_issue("placeholder-date-hides-rings")
 def test_a_placeholder_does_not_hide_that_integers_spell_dates(cluster: phantom.Cluster, name: str) -> None:
     payments = {"src": [1, 2, 3, 8], "dst": [2, 3, 1, 9], "day": [20260227, 20260228, 20260301, 99991231]}
     graph = cluster.load(name, payments, edge_columns="day")

@@ -16,6 +16,7 @@ use super::operand::{List, Literal, Operand, field_named};
 use super::scalar::{Operator, Scalar};
 use super::text_dates::{self, Dates};
 use super::{categories, padding, uuids};
+use crate::units;
 
 /// A condition whose literals have their columns' types. Columns are named.
 #[derive(Debug)]
@@ -50,6 +51,8 @@ pub enum Test {
     Unless(String, Strings, Box<Test>),
     /// A test of order that fails if its column has a UUID between these two spellings of its literal.
     UnlessBetween(String, RangeInclusive<Vec<u8>>, Box<Test>),
+    /// A test that fails if its column of seconds has only whole days.
+    UnlessDays(String, Box<Test>),
 }
 
 pub fn bind(expression: &Expression, fields: &[Field]) -> Result<Test, Error> {
@@ -172,7 +175,10 @@ fn with_sides(
     if computed.is_empty() {
         return test(&operands, fields);
     }
-    let added = computed.iter().flat_map(|(name, formula)| formula.of_type.fields(name));
+    let added = computed.iter().flat_map(|(name, formula)| {
+        let unit = formula.is_time_between().then(|| units::SECONDS.to_owned());
+        formula.of_type.fields(name).map(move |field| Field { unit: unit.clone(), ..field })
+    });
     let test = test(&operands, &Vec::from_iter(added.chain(fields.iter().cloned())))?;
     Ok(Test::With(computed, Box::new(test)))
 }
@@ -219,7 +225,11 @@ impl Side {
 
 fn comparison(left: &Operand, operator: Operator, right: &Operand, fields: &[Field]) -> Result<Test, Error> {
     let Some(padded) = padding::columns_among(&[left, right], fields) else {
-        return plain_comparison(left, operator, right, fields);
+        let test = plain_comparison(left, operator, right, fields)?;
+        return Ok(match units::seconds_beside_days([left, right], fields) {
+            Some(name) => Test::UnlessDays(name.clone(), test.into()),
+            None => test,
+        });
     };
     let [left, right] = [left, right].map(padding::trimmed_operand);
     Ok(Test::Trimmed(padded, plain_comparison(&left, operator, &right, fields)?.into()))

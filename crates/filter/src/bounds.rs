@@ -54,7 +54,9 @@ impl Test {
                 time.is_some() || operator.orders() || crate::text_dates::looks_like_date(text)
             }
             Self::In(_, _, dates) => !dates.is_empty(),
-            Self::CompareColumns(..) | Self::Unless(..) | Self::UnlessBetween(..) => true,
+            Self::CompareColumns(..) | Self::Unless(..) | Self::UnlessBetween(..) | Self::UnlessDays(..) => {
+                true
+            }
             Self::Constant(_)
             | Self::IsNull(_)
             | Self::CompareInt(..)

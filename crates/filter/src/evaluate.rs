@@ -23,7 +23,7 @@ use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
 use super::scalar::Operator;
 use super::text_dates::{self, Dates};
 use super::text_numbers::Sizes;
-use super::{padding, uuids};
+use super::{padding, units, uuids};
 
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
 
@@ -180,6 +180,10 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
                 {
                     return Err(uuids::misspelled(name, value));
                 }
+                self.compare(test, column)?
+            }
+            Test::UnlessDays(name, test) => {
+                units::refuse_whole_days(column(name))?;
                 self.compare(test, column)?
             }
             Test::UnlessBetween(name, spellings, test) => {

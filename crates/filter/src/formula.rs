@@ -143,6 +143,19 @@ impl<T> Formula<T> {
         }
     }
 
+    /// Whether it is the seconds between two times, with or without their sign.
+    pub fn is_time_between(&self) -> bool {
+        match &self.step {
+            Step::Call(Function::Abs, parts) => parts[0].is_time_between(),
+            Step::Call(Function::Arithmetic(_), parts) => {
+                self.of_type == Type::Float
+                    && parts.len() == 2
+                    && parts.iter().all(|part| part.of_type.is_time())
+            }
+            _ => false,
+        }
+    }
+
     fn is_constant(&self) -> bool {
         match &self.step {
             Step::Literal(_) => true,

@@ -57,6 +57,7 @@ mod text_dates;
 mod text_numbers;
 mod times;
 mod tokens;
+mod units;
 mod uuids;
 
 use std::collections::BTreeSet;
@@ -109,6 +110,7 @@ impl Filter {
 
     /// [Checks](Self::check) the filter, and prepares it for tables that have these `fields`.
     pub fn bind(&self, fields: &[Field]) -> Result<Predicate, Error> {
+        units::refuse_ticks(&self.0, fields)?;
         let fields = &*giving_way::fields_for(&self.0, fields);
         let (test, untyped) = bind::or_untyped_as_null(&self.0, fields, |it| bind::bind(it, fields))?;
         Ok(Predicate { test, untyped })

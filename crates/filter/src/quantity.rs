@@ -24,7 +24,7 @@ use crate::operand::Operand;
 use crate::parse::parse;
 use crate::scalar::Operator;
 use crate::terms::{self, Term};
-use crate::{cells, giving_way};
+use crate::{cells, giving_way, units};
 
 /// Follows the [types](Measured::types) of the terms if decimals from text give way, so that edge columns do too.
 const GIVES_WAY: u8 = u8::MAX;
@@ -183,6 +183,10 @@ impl Quantity {
                 .map(move |it| Field { name: format!("{prefix}{}", it.name), ..it.clone() })
         };
         let fields = Vec::from_iter(self.prefixes.iter().flat_map(at_end).chain(edge_fields.iter().cloned()));
+        if !matches!((self.purpose, &self.whole), (Purpose::Presence | Purpose::Key, Expression::Operand(_)))
+        {
+            units::refuse_ticks(&self.whole, &fields)?;
+        }
         let gives_way = giving_way::is_needed(&self.whole, &fields);
         let fields = giving_way::fields_if(gives_way, &fields);
         let attempt = |untyped: &[String]| self.recorder(&fields, edge_fields, untyped, gives_way);

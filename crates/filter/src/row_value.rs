@@ -14,7 +14,7 @@ use crate::evaluate::Chunk;
 use crate::expression::{Expression, with_digits};
 use crate::formula::Formula;
 use crate::operand::{Operand, field_named};
-use crate::{cells, giving_way};
+use crate::{cells, giving_way, units};
 
 /// A parsed value, which knows nothing yet of any table.
 pub struct RowValue(Calculation);
@@ -77,6 +77,7 @@ impl RowValue {
             }
             (rest, _) => {
                 let fields = Vec::from_iter(self.0.fields_of_calls(of_calls).chain(fields.iter().cloned()));
+                units::refuse_ticks(rest, &fields)?;
                 let fields = giving_way::fields_for(rest, &fields);
                 let (formula, untyped) =
                     or_untyped_as_null(rest, &fields, |rest| Formula::bind(rest, &fields, bind))?;

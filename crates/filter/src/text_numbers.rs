@@ -14,8 +14,8 @@ const SPACERS: &str = "'’ \u{a0}\u{202f}";
 /// What a text may mean as a number.
 #[derive(Clone, Copy)]
 pub struct Sizes {
-    /// With a decimal point, with a decimal comma, and as the seconds of a time of day.
-    readings: [Option<f64>; 3],
+    /// With a decimal point, with a decimal comma, as the seconds of a time of day, and as a short date with its day or its month first.
+    readings: [Option<f64>; 5],
     /// Whether it is a plain number that is compared as an id.
     is_plain_id: bool,
 }
@@ -36,7 +36,8 @@ impl Sizes {
         }
         let sign = if text.contains(MINUSES) { -1.0 } else { 1.0 };
         let readings = [amount(digits, '.', ','), amount(digits, ',', '.'), seconds(digits)];
-        let mut readings = readings.map(|size| Some(sign * size?));
+        let [point, comma, clock] = readings.map(|size| Some(sign * size?));
+        let mut readings = [point, comma, clock, short_date(text, true), short_date(text, false)];
         readings[0] = readings[0].or(plain);
         readings
             .iter()
@@ -62,10 +63,21 @@ impl Sizes {
         let [value, other] = [value, other].map(String::from_utf8_lossy);
         Err(Error(format!(
             "`{column}` is text, and comparing '{value:.60}' with '{other:.60}' letter by letter could give a wrong answer; \
-             load numbers that are as plain as -1234.5 with --type COLUMN=decimal, write times of day as 09:05 or 21:05, and \
-             choose codes with starts_with"
+             load numbers that are as plain as -1234.5 with --type COLUMN=decimal, write times of day as 09:05 or 21:05 and \
+             dates as 2026-08-31, and choose codes with starts_with"
         )))
     }
+}
+
+/// A number that sorts as a date such as `31-08-22` does. That may be a bank's sort code too, so only its order is doubted.
+fn short_date(text: &str, is_day_first: bool) -> Option<f64> {
+    let date = text.split([' ', 'T']).next()?;
+    let numbers =
+        date.split('-').map(|part| part.parse::<u8>().ok().filter(|_| part.len() <= 2).map(f64::from));
+    let [first, second, year] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let (day, month) = if is_day_first { (first, second) } else { (second, first) };
+    ((1.0..=31.0).contains(&day) && (1.0..=12.0).contains(&month))
+        .then_some((year * 100.0 + month) * 100.0 + day)
 }
 
 /// Whether `text` is like `+48 601 234 567`. As an amount it would be over ten billion, with a plus and no fraction.

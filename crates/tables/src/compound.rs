@@ -7,7 +7,7 @@ use std::io::Write;
 
 use phantom_format::columns::{Column, Strings, Value};
 
-use crate::{Ids, SpecTable};
+use crate::{Error, Ids, SpecTable};
 
 /// What parts the names of an id's columns, and what parts their values.
 const BETWEEN_NAMES: char = ',';
@@ -15,11 +15,41 @@ const BETWEEN_VALUES: u8 = b':';
 /// The most columns that one id may have.
 pub const MOST_COLUMNS: usize = 8;
 
-/// The same `tables` with each list of names taken apart, if they have any list.
+/// The name of one column, if a `list` is that in double quotes.
+fn unquoted(list: &str) -> Option<&str> {
+    list.strip_prefix('"')?.strip_suffix('"').filter(|name| name.contains(BETWEEN_NAMES))
+}
+
+fn bare_lists(tables: &[SpecTable]) -> impl Iterator<Item = &String> {
+    let names = tables.iter().flat_map(|table| &table.ids).filter_map(|(name, _)| name.as_ref());
+    names.filter(|name| name.contains(BETWEEN_NAMES) && unquoted(name).is_none())
+}
+
+/// Whether some id's name could be that of one column or of several.
+pub fn has_bare_list(tables: &[SpecTable]) -> bool {
+    bare_lists(tables).next().is_some()
+}
+
+/// The error for `tables` that can be read in both ways.
+pub fn ambiguity(tables: &[SpecTable]) -> Error {
+    let list = bare_lists(tables).next().map_or("", String::as_str);
+    Error::Options(format!(
+        "`{list:.200}` names one column, and also several; write '\"{list:.200}\"' for the one, or '{:.200}' for the others",
+        list.replace(BETWEEN_NAMES, " , ")
+    ))
+}
+
+/// The same `tables` with each list of names taken apart and each quoted name without its quotes, if they have either.
 pub fn taken_apart(tables: &[SpecTable]) -> Option<Vec<SpecTable>> {
-    let mut tables = tables.to_vec();
+    let has_comma =
+        |(name, _): &(Option<String>, _)| name.as_ref().is_some_and(|name| name.contains(BETWEEN_NAMES));
+    let mut tables = tables.iter().flat_map(|table| &table.ids).any(has_comma).then(|| tables.to_vec())?;
     for SpecTable { ids, leading, .. } in &mut tables {
         let take_leading = |(name, _): &mut (Option<String>, _)| {
+            if let Some(one) = name.as_deref().and_then(unquoted) {
+                *name = Some(one.to_owned());
+                return Vec::new();
+            }
             let Some((first, last)) = name.as_ref().and_then(|list| list.rsplit_once(BETWEEN_NAMES)) else {
                 return Vec::new();
             };
@@ -29,7 +59,7 @@ pub fn taken_apart(tables: &[SpecTable]) -> Option<Vec<SpecTable>> {
         };
         *leading = ids.iter_mut().map(take_leading).collect();
     }
-    tables.iter().any(SpecTable::has_compound_ids).then_some(tables)
+    Some(tables)
 }
 
 /// The ids that some `leading` columns, each with its name, make with the `last`. None has a NULL.

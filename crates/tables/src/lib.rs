@@ -135,7 +135,7 @@ impl std::str::FromStr for MissingHeader {
 }
 
 /// Raise this when the same files and settings may give other rows than before, so that no batch mixes the two readings.
-pub const READERS_VERSION: u32 = 8;
+pub const READERS_VERSION: u32 = 9;
 
 /// How the warning begins of a plan in which `id`, `src` or `dst` is the `name` of another column than the one that jobs know by it.
 /// Nobody can tell which of the two a job means.

@@ -57,8 +57,8 @@ pub async fn find(graph: &mut Graph, question: Question) -> Result<Output> {
     }
     let pivots = graph.filter(&vertices, |v| sources.contains(v) || degree(v).saturating_mul(count) > ends);
     let Min(first_other) = graph.reduce(&vertices, |v| Min(v.address()).only_if(!pivots.contains(v))).await?;
-    if question.window.is_some_and(|window| window > 0) && graph.has_spelled_dates().await? {
-        return Err(Error::Failed(phantom_format::columns::time::SPELLED_DATES.into()));
+    if let Some(window) = question.window {
+        graph.check_window(window).await?;
     }
     let window = question.window.map(|window| Spread::span_of(window, graph.time_kind()));
     let slices = graph.slices(window).await?;

@@ -3,9 +3,9 @@
 //! The values are on the nodes at both ends of an edge before the first superstep, and are read again when a pass resumes. So
 //! they are in no message and no checkpoint. `map` applies them to messages, and `timeline` lists each vertex's rows by time, in one of the `slices`.
 
+mod census;
 mod map;
 mod slices;
-mod spelled_dates;
 mod timeline;
 mod within;
 

@@ -17,6 +17,7 @@ mod json;
 mod narrow;
 mod strings;
 pub mod time;
+pub mod windows;
 mod zones;
 
 use std::fmt;
@@ -115,6 +116,12 @@ pub struct Field {
     /// Whether it is text whose file says that its values are categories, with an order of their own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_ordered: bool,
+    /// Whether it has timestamps that were read from text, and whose samples said their zones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_zoned: bool,
+    /// What its integers count, if its files say that they are durations or periods and its user has chosen no type.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unit: Option<String>,
     /// Whether it has floats that were loaded by a release that made floats of decimals too, and did not record which.
     #[serde(default)]
     pub may_be_decimal: bool,
@@ -146,6 +153,8 @@ impl Field {
             may_be_decimal: false,
             is_padded: false,
             is_id: false,
+            is_zoned: false,
+            unit: None,
             origin: None,
             more_factors: 0,
         }

@@ -26,10 +26,29 @@ pub fn parse_date(text: &str) -> Option<i64> {
 
 /// Microseconds since 1970-01-01 00:00 UTC of `YYYY-MM-DD[ hh:mm[:ss[.fraction]]][Z|±hh[[:]mm]]`, where a
 /// `T` may stand for the space. The zone may follow a space, and may be `UTC` or a name such as `Europe/Berlin`. A time
-/// without one is UTC.
+/// without one is UTC. `AM` or `PM` may come before it.
 pub fn parse_timestamp(text: &str) -> Option<i64> {
     let unnamed = |text: &str| parse_usual(text.as_bytes()).or_else(|| parse_completed(text));
-    unnamed(text).or_else(|| super::zones::parse_named(text, unnamed))
+    let parse = |text: &str| unnamed(text).or_else(|| super::zones::parse_named(text, unnamed));
+    parse(text).or_else(|| parse(&on_whole_clock(text)?))
+}
+
+/// `2026-01-31 9:30 PM` as `2026-01-31 21:30`. Java and browsers put a narrow space before the `PM`.
+fn on_whole_clock(text: &str) -> Option<String> {
+    let (date, time) = text.split_at_checked(DATE_LENGTH + 1).filter(|_| text.as_bytes()[4] == b'-')?;
+    let (hours, rest) =
+        time.split_once(':').filter(|(hours, _)| hours.starts_with(|it: char| it.is_ascii_digit()))?;
+    let (clock, rest) = rest.split_at(rest.find(|it: char| !it.is_ascii_digit() && !":.".contains(it))?);
+    let (half, zone) = rest.trim_start_matches([' ', '\u{202f}']).split_at_checked(2)?;
+    let half = ["AM", "PM"].iter().position(|it| it.eq_ignore_ascii_case(half))?;
+    let hours = hours.parse().ok().filter(|hours: &usize| (1..=12).contains(hours))?;
+    Some(format!("{date}{:02}:{clock}{zone}", hours % 12 + 12 * half))
+}
+
+/// Whether a text that [is a time](parse_timestamp) says which zone its clock is in, unless it has no clock.
+pub fn has_zone(text: &str) -> Option<bool> {
+    let (_, clock) = text.split_once(':')?;
+    Some(clock.contains(['Z', '+', '-', '/']) || clock.ends_with("UTC"))
 }
 
 /// Nearly every time in a file is `YYYY-MM-DD`, perhaps with ` hh:mm:ss`, and needs no parser to find its parts.
@@ -100,18 +119,6 @@ pub fn parse_basic(text: &str) -> Option<i64> {
     let [y1, y2, y3, y4, m1, m2, d1, d2] = date.as_bytes().try_into().ok()?;
     let [h1, h2, n1, n2, s1, s2] = clock.as_bytes().try_into().ok()?;
     parse_usual(&[y1, y2, y3, y4, b'-', m1, m2, b'-', d1, d2, b' ', h1, h2, b':', n1, n2, b':', s1, s2])
-}
-
-/// Why a job with a `window` fails if all its times [spell dates](spells_a_date).
-pub const SPELLED_DATES: &str = "its times are integers that spell dates, so `window` cannot measure them: 20260228 and 20260301 are 73 \
-    apart; load that column with --type COLUMN=date or timestamp";
-
-/// Whether the digits of a `number` are a date of 1900 to 2199, perhaps with `hhmmss`.
-pub fn spells_a_date(number: i64) -> bool {
-    [1, 1_000_000].into_iter().any(|missing| {
-        let whole = number.saturating_mul(missing);
-        (19_000_101_000_000..22_000_000_000_000).contains(&whole) && parse_basic(&whole.to_string()).is_some()
-    })
 }
 
 /// As [`parse_timestamp`], and also for any year that is [printed](format_timestamp), such as `-0044` or `+10000`.

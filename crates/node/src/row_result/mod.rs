@@ -21,9 +21,12 @@ mod vertices;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
+use phantom_algorithms::Spread;
 use phantom_algorithms::rows::{Rows, RowsMemory, RowsPlan};
+use phantom_bsp::Sums;
 use phantom_bsp::{Error, FrameReader, Greatest, Outbox, Rounds, SpillBuffer};
-use phantom_format::columns::{Bitmap, Column, Kind, time};
+use phantom_format::columns::windows::Census;
+use phantom_format::columns::{Bitmap, Column, Kind};
 use phantom_format::jobs::Job;
 use phantom_protocol::Fault;
 
@@ -187,8 +190,8 @@ fn times_in(column: &Column) -> Vec<i64> {
 struct SeenTimes {
     /// The ranks of the earliest and of the latest selected row, the first from above.
     bounds: [AtomicU64; 2],
-    /// Whether any is no integer that spells a date, and whether any is.
-    spellings: [AtomicU64; 2],
+    /// The [`Census`] of all.
+    census: [AtomicU64; 2],
 }
 
 impl SeenTimes {
@@ -198,20 +201,20 @@ impl SeenTimes {
         let bounds =
             selected.intersection(facts).iter().map(rank).fold([0, 0], |[a, b], it| [a.max(!it), b.max(it)]);
         self.bounds.iter().zip(bounds).for_each(|(all, own)| _ = all.fetch_max(own, Relaxed));
-        if facts.count() > 0 {
-            let are_dates =
-                column.kind() == Kind::Int && facts.iter().all(|row| time::spells_a_date(times[row]));
-            self.spellings[usize::from(are_dates)].store(1, Relaxed);
-        }
+        let Census(counts) = Census::of(column.kind(), facts.iter().map(|row| times[row]));
+        self.census.iter().zip(counts).for_each(|(all, own)| _ = all.fetch_add(own, Relaxed));
     }
 
     /// The earliest and the latest time of any member's selected rows. It fails if a window would measure nothing.
     async fn agree(self, rounds: &mut Rounds<()>, plan: &RowsPlan) -> Result<[i64; 2], Error> {
         let both = |[one, other]: [AtomicU64; 2]| (Greatest(one.into_inner()), Greatest(other.into_inner()));
-        let ((earliest, latest), spellings) =
-            rounds.reduce((both(self.bounds), both(self.spellings))).await?;
-        if spellings == (Greatest(0), Greatest(1)) && plan.frames.iter().any(|frame| frame.span > Some(0)) {
-            return Err(Error::Input(time::SPELLED_DATES.into()));
+        let census = Sums(self.census.map(AtomicU64::into_inner).into());
+        let ((earliest, latest), Sums(counts)) = rounds.reduce((both(self.bounds), census)).await?;
+        let kind = plan.time.as_ref().map_or(Kind::Int, |time| time.kind);
+        let mut windows = plan.frames.iter().filter_map(|frame| Some(frame.span? / Spread::span_of(1, kind)));
+        if windows.any(|window| Census::is_needed(kind, window)) {
+            let count = |at: usize| counts.get(at).copied().unwrap_or(0);
+            Census([count(0), count(1)]).check(kind).map_err(|reason| Error::Input(reason.into()))?;
         }
         Ok([!earliest.0, latest.0].map(|rank| rank as i64 ^ i64::MIN))
     }

@@ -1,6 +1,6 @@
 //! From a record's field to the value of a table's column, or to the reason why it is refused.
 
-use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal};
+use phantom_format::columns::{Column, ColumnBuilder, Field, Kind, Value, decimal, time};
 
 use super::plain::Run;
 use crate::split::Table;
@@ -208,6 +208,14 @@ fn property<'a>(cell: Cell<'a>, target: &Target) -> Result<Value<'a>, String> {
     };
     let value = value::parse(cell.text, *kind).or_else(|| Some(Value::Int(whole()? as i64)));
     let value = value.ok_or_else(|| misfit(cell.text, field, is_chosen))?;
+    let has_zone = || str::from_utf8(cell.text).ok().and_then(time::has_zone);
+    if *kind == Kind::Timestamp && !is_chosen && has_zone() == Some(!field.is_zoned) {
+        return Err(format!(
+            "`{name}` is {}, and only some of its times have a zone; give each its zone, or pass --type {name}=timestamp if \
+             those without are in UTC",
+            show(cell.text)
+        ));
+    }
     match value::loss(cell.text, *kind) {
         Some(value::LAST_DIGITS) if has_digits => Ok(value),
         Some(lost) if !is_chosen => Err(format!(

@@ -169,6 +169,12 @@ impl<'a> Surveyor<'a> {
             records.skip_line()?;
             sampler.read(&mut records, sample_bytes / places, true);
         }
+        if places > 1 && sampler.longest_broken >= sample_bytes / places / 4 {
+            // A later sample may have lain wholly inside a field, so only what follows the start is believed.
+            sampler.columns.fill(Sample::default());
+            let mut records = self.open(sampler.first.end)?;
+            sampler.read(&mut records, sample_bytes, false);
+        }
         Ok(Some(sampler))
     }
 
@@ -285,6 +291,8 @@ struct Sampler<'a> {
     bytes: u64,
     /// Whether a record went on past the end of a line. If so, the file cannot be cut into splits at line breaks.
     saw_open_quote: bool,
+    /// The bytes of the longest such record.
+    longest_broken: u64,
     /// Whether a field had a delimiter or a line break in quotes, which cannot have been stray ones.
     saw_needed_quotes: bool,
     /// Whether a field had no quotes, and whether such a field was NULL or R's `NA`.
@@ -323,6 +331,7 @@ impl<'a> Sampler<'a> {
             rows: 0,
             bytes: 0,
             saw_open_quote: records.last_line > records.start,
+            longest_broken: 0,
             saw_needed_quotes: false,
             saw_bare_field: false,
             saw_bare_null: false,
@@ -374,6 +383,8 @@ impl<'a> Sampler<'a> {
     fn add(&mut self, records: &Records) {
         let has_line_break = records.last_line > records.start;
         self.saw_open_quote |= has_line_break;
+        self.longest_broken =
+            self.longest_broken.max(u64::from(has_line_break) * (records.end - records.start));
         self.rows += 1;
         self.bytes += records.end - records.start;
         let width = self.columns.len();

@@ -35,6 +35,7 @@ pub fn refuse_properties(
         let doubt = match read[name] {
             _ if input.types.contains_key(name) => None,
             Kind::Text if forms.iter().all(is_sampled) => stray_words(name, survey::sampled(&forms)),
+            Kind::Timestamp => mixed_zones(name, survey::sampled(&forms)),
             Kind::Float => {
                 let sample = survey::sampled(&forms);
                 sample.floats.doubt(name, has_decimal_commas, sample.has_integer)
@@ -68,6 +69,15 @@ pub fn odd_fields<'a>(
     };
     let columns = survey::by_name(columns.filter(|(_, found)| names.contains(&found.name)));
     columns.into_iter().filter_map(warning).take(MOST_NAMED).collect()
+}
+
+/// Why the column `name` may be in two zones, if only some of its times say theirs.
+fn mixed_zones(name: &str, sample: Sample) -> Option<String> {
+    let [Some(bare), Some(zoned)] = sample.clocks else { return None };
+    Some(format!(
+        "`{name:.200}` has {zoned:?} with a zone, and {bare:?} without one; give each time its zone, or pass \
+         --type {name:.200}=timestamp if those without are in UTC"
+    ))
 }
 
 /// Why the column `name` may not be text, if only a few words make it so.

@@ -49,6 +49,9 @@ impl Input {
             Some(Err(error @ (Error::File { .. } | Error::Options(_)))) => {
                 plan(&tables).map_err(|other| if other.outage().is_some() { other } else { error })
             }
+            Some(Ok(_)) if compound::has_bare_list(&tables) && plan(&tables).is_ok() => {
+                Err(compound::ambiguity(&tables))
+            }
             Some(outcome) => outcome,
         }
     }

@@ -199,6 +199,11 @@ fn fields<'a>(
             precision: size.and_then(|size| size.precision),
             places: size.map_or(is_whole_decimal.then_some(0), |size| size.places),
             is_ordered: chosen.is_none() && evidence().any(|it| matches!(it, Evidence::Ordered)),
+            is_zoned: kind == Kind::Timestamp && chosen.is_none() && sampled(&forms).clocks[1].is_some(),
+            unit: evidence().filter(|_| chosen.is_none()).find_map(|it| match it {
+                Evidence::Duration(unit) => Some(unit.clone()),
+                _ => None,
+            }),
             is_float32: has_narrow && size.is_none() && (!has_doubles || evidence().all(is_narrow)),
             is_untyped: chosen.is_none() && evidence().next().is_none(),
             is_padded: kind == Kind::Text && evidence().any(|it| matches!(it, Evidence::Padded)),

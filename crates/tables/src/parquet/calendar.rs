@@ -1,4 +1,4 @@
-//! Dates that Spark has written in the Julian calendar.
+//! Dates that Spark or Hive has written in the Julian calendar.
 //!
 //! Before version 3, and since then on request, Spark counts the days before the Gregorian reform as the Julian
 //! calendar does. Its `0001-01-01` would be read as `0000-12-30`. It also gives a time before 1900 its zone's later offset,
@@ -31,7 +31,14 @@ pub fn first_sound_day(file: &FileMetaData, physical: Type) -> Option<i64> {
     let is_old = |version: &str| version.find('.') == Some(1) && version < gregorian_since;
     let is_in_utc = value_of("org.apache.spark.timeZone").is_some_and(|zone| NAMES_OF_UTC.contains(&zone));
     let is_hybrid = value_of(mark).is_some() || value_of(SPARK_VERSION).is_some_and(is_old);
-    is_hybrid.then_some(if is_in_utc { REFORM } else { FIRST_OF_ZONES })
+    if is_hybrid {
+        return Some(if is_in_utc { REFORM } else { FIRST_OF_ZONES });
+    }
+    // Hive has the zones' own rules, unless it is told to convert times as it did before version 3.1.
+    let says = |key, value: &str| value_of(key).is_some_and(|it| it.eq_ignore_ascii_case(value));
+    let has_old_zones = says("writer.zone.conversion.legacy", "true")
+        && !value_of("writer.time.zone").is_some_and(|zone| NAMES_OF_UTC.contains(&zone));
+    says("writer.date.proleptic", "false").then_some(if has_old_zones { FIRST_OF_ZONES } else { REFORM })
 }
 
 /// The first row of `column` that is a date before the reform, or a time before the [`first_sound_day`].

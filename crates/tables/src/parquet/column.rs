@@ -221,8 +221,8 @@ impl ColumnReader {
             return Ok(column);
         };
         let reason = format!(
-            "is before 1582, or a time before 1900, and Spark wrote it in its old calendar; write it again \
-             with Spark's rebase modes set to CORRECTED, or pass --type {}={} to read such values some minutes or days off",
+            "is before 1582, or a time before 1900, and Spark or Hive wrote it in its old calendar; write it again \
+             with Spark's rebase modes set to CORRECTED or Hive's proleptic.gregorian settings on, or pass --type {}={} to read such values some minutes or days off",
             self.chunk.name(),
             self.target.kind
         );

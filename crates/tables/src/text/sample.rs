@@ -26,6 +26,8 @@ pub struct Sample {
     pub stray: Option<String>,
     /// How many were dates or times.
     times: u64,
+    /// The first time of day without a zone, and the first with one.
+    pub clocks: [Option<Box<str>>; 2],
     /// The first that was neither a number nor one of those.
     not_time: Option<Box<str>>,
     /// The first word that would be NULL outside a column of text.
@@ -77,6 +79,9 @@ impl Sample {
             self.stray.get_or_insert_with(|| excerpt(text));
             if matches!(kind, Kind::Date | Kind::Timestamp) {
                 self.times += 1;
+                if let Some(has_zone) = str::from_utf8(text).ok().and_then(time::has_zone) {
+                    self.clocks[usize::from(has_zone)].get_or_insert_with(|| excerpt(text).into());
+                }
             } else {
                 self.not_time.get_or_insert_with(|| excerpt(text).into());
             }
@@ -111,6 +116,7 @@ impl Sample {
         self.others += other.others;
         self.times += other.times;
         self.not_time = self.not_time.take().or_else(|| other.not_time.clone());
+        self.clocks = [0, 1].map(|at| self.clocks[at].take().or_else(|| other.clocks[at].clone()));
         self.stray = self.stray.take().or_else(|| other.stray.clone());
         self.spelled_null = self.spelled_null.take().or_else(|| other.spelled_null.clone());
         self.floats.merge(&other.floats);

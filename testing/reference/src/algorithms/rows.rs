@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use anyhow::{Context, Result, bail, ensure};
 use itertools::Itertools;
 use phantom_format::columns::Kind;
-use phantom_format::columns::time::spells_a_date;
+use phantom_format::columns::windows::Census;
 use rayon::prelude::*;
 use serde::Deserialize;
 
@@ -112,8 +112,10 @@ fn fold(
         }
     }
     listed.par_sort_unstable();
-    let are_dates = time.kind == Kind::Int && listed.iter().all(|&((_, time), _)| spells_a_date(time as i64));
-    ensure!(!are_dates || listed.is_empty() || frame.window.unwrap_or(0) == 0, "its times only spell dates");
+    if Census::is_needed(time.kind, frame.window.unwrap_or(0)) {
+        let census = Census::of(time.kind, listed.iter().map(|&((_, time), _)| time as i64));
+        census.check(time.kind).map_err(anyhow::Error::msg)?;
+    }
     let terms =
         listed.par_iter().map(|&((_, time), row)| Ok((time, call.term(row)?))).collect::<Result<_>>()?;
     let tree = Tree::new(&call.function, terms)?;

@@ -4,12 +4,14 @@
 //! their block, and lay it out as they would a stored one.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use phantom_algorithms::{EdgeInput, Input, Stops};
-use phantom_bsp::{Error, Frame, FrameReader, Gathered, Greatest, Outbox, Rounds};
-use phantom_format::columns::{Bitmap, Kind, time};
+use phantom_bsp::Sums;
+use phantom_bsp::{Error, Frame, FrameReader, Gathered, Outbox, Rounds};
+use phantom_format::columns::windows::Census;
+use phantom_format::columns::{Bitmap, Kind};
 use phantom_format::graph::{Link, ROWS_A_CHUNK, ShardId, Topology, Way, pack_block};
 use phantom_layout::{Assignment, EdgeOrder, EdgeValues, Folded, Layout};
 use phantom_protocol::Fault;
@@ -53,13 +55,16 @@ pub async fn lay_out(
     Found { vertices, rows }: Found,
 ) -> Result<Option<Neighbourhood>, Fault> {
     let RowReader { node, graph, routes, .. } = reader;
-    let Shared { sizes, blocks, has_other_times_than_dates } = share(reader, rounds, &vertices, rows).await?;
-    // A window is refused if all of a job's times spell dates, and one that does not may be far from here.
-    let measures_integers = |plan: &Plan| {
-        plan.sieve.query.kind() == Kind::Int
-            && (plan.is_induced || plan.spreads.iter().any(|it| it.window.is_some()))
+    let Shared { sizes, blocks, censuses } = share(reader, rounds, &vertices, rows).await?;
+    // A window is refused if a job's times are dates. If those here may be, only all of them can tell.
+    let may_be_refused = |plan: &Plan| {
+        let kind = plan.sieve.query.kind();
+        let mut windows = plan.spreads.iter().filter_map(|it| it.window).chain(plan.is_induced.then_some(1));
+        let census = censuses[usize::from(kind == Kind::Timestamp)];
+        windows.any(|window| Census::is_needed(kind, window))
+            && (census.check(kind).is_err() || (kind == Kind::Int && census.0[1] == 0))
     };
-    if plans.iter().any(measures_integers) && !has_other_times_than_dates {
+    if plans.iter().any(may_be_refused) {
         return Ok(None);
     }
 
@@ -112,7 +117,8 @@ struct Shared {
     /// By local shard, the rows whose ends both have places.
     blocks: Vec<Vec<Listed>>,
     /// Whether any of those, on any node, has a value that does not spell a date.
-    has_other_times_than_dates: bool,
+    /// Those of the rows' values as integers, and as timestamps.
+    censuses: [Census; 2],
 }
 
 async fn share(
@@ -146,7 +152,7 @@ async fn share(
         })
     };
     let replies = Mutex::new(Vec::new());
-    let has_other_times = AtomicBool::new(false);
+    let counts: [AtomicU64; 4] = Default::default();
     let receive = |_, message: &mut FrameReader| {
         let (sender, own): (u32, u32) = message.value()?;
         let [far, mut near, kinds, values] =
@@ -160,7 +166,9 @@ async fn share(
                 listed.push(Listed::new(ends, kind & 1 == 1, (kind >> 1) as u8, value as u64));
             }
         }
-        has_other_times.fetch_or(listed.iter().any(|row| !time::spells_a_date(row.value as i64)), Relaxed);
+        let censuses = [Kind::Int, Kind::Timestamp]
+            .map(|kind| Census::of(kind, listed.iter().map(|row| row.value as i64)).0);
+        counts.iter().zip(censuses.as_flattened()).for_each(|(all, &own)| _ = all.fetch_add(own, Relaxed));
         blocks[shard].lock().extend(listed);
         // A shard's own block has each row once.
         if sender != own {
@@ -187,10 +195,14 @@ async fn share(
         }));
         Ok(())
     };
-    let seen = Greatest(has_other_times.into_inner().into());
-    let Greatest(seen) = rounds.exchange(replies.len().min(1), seen, reply, hear).await.map_err(fault_of)?;
+    let seen = Sums(counts.map(AtomicU64::into_inner).into());
+    let Sums(seen) = rounds.exchange(replies.len().min(1), seen, reply, hear).await.map_err(fault_of)?;
     let blocks = blocks.into_iter().map(Mutex::into_inner).collect();
-    Ok(Shared { sizes, blocks, has_other_times_than_dates: seen == 1 })
+    Ok(Shared {
+        sizes,
+        blocks,
+        censuses: [0, 2].map(|first| Census([first, first + 1].map(|at| seen.get(at).copied().unwrap_or(0)))),
+    })
 }
 
 /// That of a shard with these sorted rows.
