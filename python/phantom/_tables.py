@@ -125,6 +125,8 @@ def _exact_column(values: Any) -> Any:
         )
     if isinstance(values, Iterator | KeysView | ValuesView | deque | array):
         values = list(values)
+    if type(values).__name__ in ("NumpyExtensionArray", "PandasArray"):
+        values = values.to_numpy()
     if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
         # Beside a mask, Arrow would keep a NaN.
         return pa.array(values.filled(float("nan")) if hasattr(values, "mask") else values, from_pandas=True)
@@ -135,6 +137,11 @@ def _exact_column(values: Any) -> Any:
     marks = set(filter(_may_mark_missing, types))
     if marks and any(type(it) in marks and _is_missing(it) for it in values):
         return _exact_column([None if type(it) in marks and _is_missing(it) else it for it in values])
+    if any(issubclass(it, date | timedelta) for it in types) and any(
+        issubclass(it, numbers.Number) for it in types
+    ):
+        # Arrow would take the numbers for days or microseconds.
+        raise InvalidInput("a column has numbers among its times; give all of them as one or the other")
     # Arrow drops the fraction of such a float among integers.
     if "numpy" in sys.modules and (half := sys.modules["numpy"].float16) in types and len(types) > 1:
         return [float(it) if type(it) is half else it for it in values]

@@ -334,3 +334,21 @@ def test_totals_of_text_that_no_decimal_holds_are_doubles(
     cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str, value: str
 ) -> None:
     load_with_a_late_amount(cluster, name, tmp_path, amount).aggregate({"v": value}, direction="in").wait()
+
+
+def test_amounts_give_way_only_in_the_operation_that_needs_it(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges, vertices = tmp_path / "e.csv", tmp_path / "v.parquet"
+    edges.write_text("src,dst,amount,fee,long\n1,0,0.70,0.10,1234567.89\n1,2,0,0,0.123456789012345678\n")
+    pq.write_table(pa.table({"id": [1], "one": pa.array([1], pa.float32())}), vertices)
+    values = {
+        "both": "count(*) FILTER (WHERE amount + fee >= 0.8 AND amount * other.one > 0)",
+        "exact": "sum(amount + fee) FILTER (WHERE amount * other.one > 0)",
+        "long": "sum(long * other.one)",
+    }
+    jobs = [{"name": "a", "algorithm": "aggregate", "direction": "in", "values": values}]
+    job = cluster.load(name, edges, vertices, edge_columns=["amount", "fee", "long"]).submit(jobs).wait()["a"]
+    assert rows_of(job)[0] == (0, 1, Decimal("0.80"), 1234567.89)
+    job.save(tmp_path / "out" / "a")
+    verify(tmp_path, jobs, "amount,fee,long")

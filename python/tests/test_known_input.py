@@ -111,7 +111,6 @@ def test_lines_inside_a_long_field_do_not_decide_a_type(
     assert column(cluster.load(name, edges).cc()) == [9, 10]
 
 
-@known_issue("valid-delta-tables-are-refused")
 def test_a_delta_table_may_be_partitioned_by_its_id(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -129,3 +128,69 @@ def test_a_delta_table_may_have_whole_amounts_beyond_an_int64(
     with must_not_fail_with("not an int64"):
         graph = cluster.load(name, tmp_path, edge_columns="amount")
     assert graph.edges_at([1])["amount"].to_pylist() == [amount]
+
+
+def test_an_index_that_pandas_stores_as_a_range_is_a_column(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    payments = pd.DataFrame({"src": 1, "dst": [2, 3, 4]}, pd.RangeIndex(10, 40, 10, name="ts"))
+    payments.to_parquet(tmp_path / "e.parquet", row_group_size=2)
+    pd.DataFrame({"risk": [0, 9]}, pd.RangeIndex(1, 3, name="id")).to_parquet(tmp_path / "v.parquet")
+    graph = cluster.load(name, tmp_path / "e.parquet", tmp_path / "v.parquet", edge_columns="ts")
+    assert graph.edges_at([1]).sort_by("dst")["ts"].to_pylist() == [10, 20, 30]
+    assert column(graph.cc(where="risk = 9")) == [2]
+
+
+@pytest.mark.parametrize(
+    ("card", "other"), [("4,11111E+15", "7"), ("4.11111E+15", "DE89"), ("4.11111e+15", "7")]
+)
+def test_ids_that_were_rounded_are_refused(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, card: str, other: str
+) -> None:
+    with pytest.raises(phantom.PhantomError, match="may have lost digits|is not an int64"):
+        cluster.load(name, text_file(tmp_path, "src;dst", *[f"{card};{other}"] * 3))
+
+
+def test_a_chosen_decimal_with_too_few_places_is_refused(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    fees = pa.array([Decimal("1.2345")], pa.decimal128(10, 4))
+    pq.write_table(pa.table({"id": [1], "fee": fees}), tmp_path / "v.parquet")
+    with pytest.raises(phantom.PhantomError, match="1.2345"):
+        cluster.load(name, EDGE, tmp_path / "v.parquet", types={"fee": "decimal(18,2)"})
+
+
+def test_a_quoted_empty_text_that_may_be_null_is_refused(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges = text_file(tmp_path, '"src","dst","memo"', '1,2,""', '1,3,"rent"')
+    with pytest.raises(phantom.PhantomError, match="pandas writes for NULL"):
+        cluster.load(name, edges, edge_columns="memo")
+    for label, word, memo in [("null", "", None), ("text", "\\N", "")]:
+        graph = cluster.load(f"{name}-{label}", edges, edge_columns="memo", null=[word])
+        assert graph.edges_at([2])["memo"].to_pylist() == [memo]
+
+
+@pytest.mark.parametrize("second", ['"src","dst"', '"dst","src"'])
+def test_a_quoted_header_that_is_repeated_is_no_edge(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, second: str
+) -> None:
+    with pytest.raises(phantom.PhantomError, match="repeat the header"):
+        cluster.load(name, text_file(tmp_path, '"src","dst"', '"a","b"', second, '"c","d"'))
+
+
+@pytest.mark.parametrize("amount", ["900.00 USD", "R$ 900.00", "CHF 900", "900 days 00:00:00"])
+def test_an_amount_with_its_unit_is_not_ordered_by_letters(
+    cluster: phantom.Cluster, name: str, amount: str
+) -> None:
+    with pytest.raises(phantom.JobFailed, match="letter by letter"):
+        cluster.load(name, EDGE, {"id": [1], "x": [amount]}).cc(where="x >= '1000'").wait()
+
+
+def test_numbers_among_times_are_refused_and_a_missing_number_is_null(
+    cluster: phantom.Cluster, name: str
+) -> None:
+    with pytest.raises(phantom.InvalidInput, match="numbers among its times"):
+        cluster.load(name, EDGE, {"id": [1, 2], "at": [datetime(2026, 1, 1), 1767225600]})
+    graph = cluster.load(name, EDGE, {"id": [1, 2], "x": pd.Series([float("nan"), 2000]).array})
+    assert column(graph.cc(where="x > 1000")) == [2]

@@ -180,3 +180,9 @@ def test_a_total_of_text_keeps_its_cents_beside_a_short_float(
     graph = cluster.load(name, payments, accounts, edge_columns="amount")
     job = graph.aggregate({"weighted": "sum(amount) * max(other.risk)"}, direction="in", sources=[2])
     assert column(job, "weighted") == [1234567.89]
+
+
+def test_an_alias_cannot_be_the_name_of_an_end(cluster: phantom.Cluster, name: str) -> None:
+    graph = cluster.load(name, EDGE, {"id": [1, 2], "core": [80, 80]})
+    with pytest.raises(phantom.PhantomError, match="choose another alias"):
+        graph.aggregate({"most": "max(other.core)"}, uses={"other": graph.kcore()}).wait()

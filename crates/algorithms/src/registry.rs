@@ -58,6 +58,12 @@ impl Registry {
 
     /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
     pub fn check(self, job: &Job) -> Result<(), String> {
+        let end = ["self", "other"].into_iter().find(|&end| job.uses.contains_key(end));
+        if let Some(end) = end.filter(|_| ["aggregate", "rows"].contains(&job.algorithm.as_str())) {
+            return Err(format!(
+                "`uses`: `{end}` is an end of an edge in this job's values; choose another alias"
+            ));
+        }
         (self.find(job)?.check)(job)
     }
 

@@ -200,6 +200,7 @@ impl Side {
         };
         let formulas = parts.iter().map(formula).collect::<Result<Vec<_>, _>>()?;
         let widest = formulas.iter().flatten().map(|it| it.of_type).max();
+        let widest = widest.map(|widest| Formula::makeup_of(formulas.iter().flatten()).widened(widest));
         let side = |(part, formula): (&Expression, Option<Formula<Test>>)| {
             let wider = match (formula.as_ref().map(|it| it.of_type), widest) {
                 (Some(Type::Int | Type::Decimal), Some(Type::Float32)) => widest,

@@ -11,19 +11,20 @@
 //! The calls are cut out of the text, and whoever aggregates them needs to know nothing of the rest. That is an ordinary
 //! expression, with a column in place of each call. A `FILTER` becomes a `CASE` around the argument.
 
-use phantom_format::columns::{Field, Origin};
+use phantom_format::columns::Field;
 use phantom_format::jobs::{Cell, Function, Numbers};
 
 use crate::aggregates::FUNCTIONS;
 use crate::bind::{bind, or_untyped_as_null};
+use crate::cells;
 use crate::error::Error;
 use crate::evaluate::Chunk;
 use crate::expression::Expression;
 use crate::formula::Formula;
+use crate::giving_way::Makeup;
 use crate::operand::Operand;
 use crate::parse::parse;
 use crate::tokens::{Token, Tokens};
-use crate::{cells, giving_way};
 
 const NEEDS_A_CALL: &str = "count(*), or count, sum, avg, min, max or stddev of an expression";
 
@@ -129,11 +130,11 @@ impl Calculation {
     /// The fields of the columns that stand for its calls, if those have these types.
     pub(crate) fn fields_of_calls(&self, types: &[Numbers]) -> impl Iterator<Item = Field> {
         self.calls.iter().zip(types).flat_map(|((_, name), &numbers)| {
-            let (origin, more_factors) = match numbers {
-                Numbers::Amounts { factors, .. } => (Some(Origin::Text), factors.saturating_sub(1)),
-                _ => (None, 0),
+            let makeup = match numbers {
+                Numbers::Amounts { factors, .. } => Makeup::of_text(factors),
+                _ => Makeup::default(),
             };
-            let typed = move |field| Field { precision: numbers.precision(), origin, more_factors, ..field };
+            let typed = move |field| makeup.on(Field { precision: numbers.precision(), ..field });
             cells::type_of(numbers).fields(name).map(typed)
         })
     }
@@ -146,10 +147,9 @@ impl Calculation {
         let names = || self.calls.iter().map(|(_, name)| name.as_str());
         let types = Vec::from_iter(calls.iter().map(|&(numbers, _)| numbers));
         let fields = Vec::from_iter(self.fields_of_calls(&types));
-        let fields = giving_way::fields_for(&self.rest, &fields);
         let (formula, nulls) =
             or_untyped_as_null(&self.rest, &fields, |rest| Formula::bind(rest, &fields, bind))?;
-        let numbers = cells::numbers_of(formula.of_type, &self.rest.with_nulls(&nulls), &fields)
+        let numbers = cells::numbers_of(&formula, &self.rest.with_nulls(&nulls), &fields)
             .ok_or_else(|| Error("it gives text, and a value is a number, a boolean or a time".into()))?;
         let rows = calls[0].1.len();
         let mut values = Vec::with_capacity(rows);

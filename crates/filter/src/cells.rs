@@ -9,10 +9,11 @@ use phantom_format::columns::decimal::{self, USUAL_DIGITS};
 use phantom_format::columns::{Column, Field, Kind};
 use phantom_format::jobs::{Cell, Number, Numbers, Units};
 
+use crate::bind::Test;
 use crate::computed::{Computed, Type, if_any};
 use crate::expression::{Expression, Function, Operation, Sign};
 use crate::fixed::Fixed;
-use crate::giving_way;
+use crate::formula::Formula;
 use crate::operand::{Literal, Operand, field_named};
 
 /// What a decimal is given if its own precision is not known. A value that does not fit counts as an overflow.
@@ -20,15 +21,15 @@ const ASSUMED: [usize; 2] = [USUAL_DIGITS, 18];
 const OF_AN_INTEGER: [usize; 2] = [19, 0];
 
 /// How the values of an expression of some type are held without rounding, unless they are strings.
-pub fn numbers_of(of_type: Type, expression: &Expression, fields: &[Field]) -> Option<Numbers> {
-    Some(match of_type {
+pub fn numbers_of(formula: &Formula<Test>, expression: &Expression, fields: &[Field]) -> Option<Numbers> {
+    Some(match formula.of_type {
         Type::Bool => Numbers::Booleans,
         Type::Null => Numbers::Nulls,
         Type::Int => Numbers::Integers,
         Type::Decimal => {
             let known = precision_of(expression, fields).filter(|&[_, scale]| scale <= USUAL_DIGITS);
             let [digits, places] = known.unwrap_or(ASSUMED).map(|digits| digits as u8);
-            match giving_way::factors_of_text(expression, fields) {
+            match formula.makeup.factors_of_text() {
                 Some(factors) if usize::from(digits) == USUAL_DIGITS => Numbers::Amounts { places, factors },
                 _ => Numbers::Decimals([digits, places]),
             }

@@ -11,8 +11,9 @@ use phantom_format::columns::{Column, Field, Kind};
 use crate::computed::{Computed, Type};
 use crate::error::Error;
 use crate::exact::Exact;
-use crate::expression::{Expression, Function, Operation, with_digits};
+use crate::expression::{Expression, Function, Operation, Sign, with_digits};
 use crate::functions::call;
+use crate::giving_way::Makeup;
 use crate::operand::{Literal, Operand, field_named};
 use crate::scalar::Operator;
 use crate::{categories, padding};
@@ -21,6 +22,7 @@ use crate::{categories, padding};
 pub struct Formula<T> {
     /// What it gives is widened to this.
     pub of_type: Type,
+    pub makeup: Makeup,
     step: Step<T>,
 }
 
@@ -56,10 +58,13 @@ impl<T> Formula<T> {
         fields: &[Field],
         bind_condition: fn(&Expression, &[Field]) -> Result<T, Error>,
     ) -> Result<Self, Error> {
+        let mut makeup = Makeup::default();
         let (of_type, step) = match expression {
             Expression::Operand(Operand::Literal(literal)) => return Ok(Self::literal(literal.clone())),
             Expression::Operand(Operand::Column(name)) => {
-                let of_type = Type::of(field_named(name, fields)?, fields);
+                let field = field_named(name, fields)?;
+                let of_type = Type::of(field, fields);
+                makeup = Makeup::of(field, of_type);
                 (of_type, Step::Column(name.clone(), of_type))
             }
             Expression::Operation(Operation::Compute(function), parts) => {
@@ -74,6 +79,10 @@ impl<T> Formula<T> {
                     false => Self::bind(part, fields, bind_condition),
                 };
                 let mut parts = parts.iter().enumerate().map(bind_part).collect::<Result<Vec<_>, _>>()?;
+                makeup = match function {
+                    Function::Arithmetic(signs) => Self::give_way(signs, &mut parts),
+                    _ => Self::makeup_of(&parts),
+                };
                 if count > 1 && !matches!(function, Function::Arithmetic(_)) {
                     let values = parts.iter_mut().enumerate().filter(|&(place, _)| !is_condition(place));
                     Self::agree(values.map(|(_, value)| value).collect())?;
@@ -87,10 +96,12 @@ impl<T> Formula<T> {
             }
             condition => (Type::Bool, Step::Condition(bind_condition(condition, fields)?.into())),
         };
-        let whole = Self { of_type, step };
+        let makeup = makeup.if_of(of_type);
+        let whole = Self { of_type, makeup, step };
         Ok(match of_type.is_string() && is_deeper(expression, DEEPEST_AT_ONCE) {
             true => Self {
                 of_type,
+                makeup,
                 step: Step::InPieces(whole.into(), with_digits(&expression.columns(), fields)),
             },
             false => whole,
@@ -125,7 +136,7 @@ impl<T> Formula<T> {
             true => Step::Column(name.clone(), *of_type),
             false => padding::is_padded(name, fields).then(|| Step::Trimmed(name.clone()))?,
         };
-        Some(Self { of_type: self.of_type, step })
+        Some(Self { step, ..*self })
     }
 
     /// Whether some row could make it overflow or fail, where another does not. `of_condition` says that of a condition.
@@ -180,7 +191,35 @@ impl<T> Formula<T> {
     }
 
     fn literal(literal: Literal) -> Self {
-        Self { of_type: Computed::of_literal(&literal, 0).of_type, step: Step::Literal(literal) }
+        Self {
+            of_type: Computed::of_literal(&literal, 0).of_type,
+            makeup: Makeup::default(),
+            step: Step::Literal(literal),
+        }
+    }
+
+    /// That of a value which is one of some `parts`.
+    pub fn makeup_of<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Makeup
+    where
+        T: 'a,
+    {
+        parts.into_iter().fold(Makeup::default(), |all, part| all.with(None, part.makeup))
+    }
+
+    /// Makes a double of each of the `parts` of a chain of arithmetic at which amounts give way. Returns the makeup of its end.
+    fn give_way(signs: &[Sign], parts: &mut [Self]) -> Makeup {
+        let (mut widest, mut makeup) = (parts[0].of_type, parts[0].makeup);
+        for (&sign, part) in signs.iter().zip(&mut parts[1..]) {
+            makeup = makeup.with(Some(sign), part.makeup);
+            widest = widest.max(part.of_type);
+            if makeup.widened(widest) != widest {
+                (part.of_type, widest) = (Type::Float, Type::Float);
+            } else if sign == Sign::Over && widest <= Type::Decimal {
+                widest = Type::Float;
+            }
+            makeup = makeup.if_of(widest);
+        }
+        makeup
     }
 
     /// Gives the `parts` of a function that chooses among them or compares them one type.
@@ -197,6 +236,7 @@ impl<T> Formula<T> {
             }
         }
         let widest = parts.iter().map(|part| part.of_type).max().expect("a function has parts");
+        let widest = Self::makeup_of(parts.iter().map(|part| &**part)).widened(widest);
         let family = |of_type: Type| (of_type.is_number(), of_type.is_string());
         for part in parts {
             if part.of_type != Type::Null && family(part.of_type) != family(widest) {

@@ -111,7 +111,6 @@ impl Filter {
     /// [Checks](Self::check) the filter, and prepares it for tables that have these `fields`.
     pub fn bind(&self, fields: &[Field]) -> Result<Predicate, Error> {
         units::refuse_ticks(&self.0, fields)?;
-        let fields = &*giving_way::fields_for(&self.0, fields);
         let (test, untyped) = bind::or_untyped_as_null(&self.0, fields, |it| bind::bind(it, fields))?;
         Ok(Predicate { test, untyped })
     }

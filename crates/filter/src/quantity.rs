@@ -20,14 +20,15 @@ use crate::evaluate::Chunk;
 use crate::expression::{Expression, Operation, with_digits};
 use crate::fixed::Fixed;
 use crate::formula::Formula;
+use crate::giving_way::Makeup;
 use crate::operand::Operand;
 use crate::parse::parse;
 use crate::scalar::Operator;
 use crate::terms::{self, Term};
-use crate::{cells, giving_way, units};
+use crate::{cells, units};
 
-/// Follows the [types](Measured::types) of the terms if decimals from text give way, so that edge columns do too.
-const GIVES_WAY: u8 = u8::MAX;
+/// The [type](Measured::types) of a term takes so many bits, and its [`Makeup`] those above.
+const TYPE_BITS: u32 = 4;
 
 /// A parsed measure, which knows nothing yet of any table.
 pub struct Quantity {
@@ -187,9 +188,7 @@ impl Quantity {
         {
             units::refuse_ticks(&self.whole, &fields)?;
         }
-        let gives_way = giving_way::is_needed(&self.whole, &fields);
-        let fields = giving_way::fields_if(gives_way, &fields);
-        let attempt = |untyped: &[String]| self.recorder(&fields, edge_fields, untyped, gives_way);
+        let attempt = |untyped: &[String]| self.recorder(&fields, edge_fields, untyped);
         fewest_nulls(&self.whole, &fields, attempt).map(|(recorder, _)| recorder)
     }
 
@@ -199,10 +198,10 @@ impl Quantity {
         fields: &[Field],
         edge_fields: &[Field],
         untyped: &[String],
-        gives_way: bool,
     ) -> Result<Recorder, Error> {
         let whole = self.whole.with_nulls(untyped);
-        let Formula { of_type, .. } = self.bind_value(&whole, fields)?;
+        let formula = self.bind_value(&whole, fields)?;
+        let of_type = formula.of_type;
         if self.purpose == Purpose::Key && matches!(of_type, Type::Float | Type::Float32) {
             return Err(Error("a float cannot name a group; use a column of another type".into()));
         }
@@ -217,7 +216,7 @@ impl Quantity {
             Type::Int if is_added && cells::has_whole_decimals(&whole, fields) => {
                 Some(Numbers::Decimals([USUAL_DIGITS as u8, 0]))
             }
-            _ => cells::numbers_of(of_type, &whole, fields).filter(|_| self.purpose.is_exact()),
+            _ => cells::numbers_of(&formula, &whole, fields).filter(|_| self.purpose.is_exact()),
         };
         let mut recorder = Recorder {
             terms: [bind_all(End::Own)?, bind_all(End::Other)?],
@@ -230,7 +229,6 @@ impl Quantity {
             purpose: self.purpose,
             numbers: exact.unwrap_or_default(),
             is_cut: self.rest.is_some(),
-            gives_way,
         };
         let Combiner(rest) = self.combiner(&recorder.blank(0), edge_fields)?;
         let mut terms = Vec::from_iter(recorder.terms.iter_mut().flatten());
@@ -245,8 +243,7 @@ impl Quantity {
     /// Prepares to evaluate it from records like these.
     pub fn combiner(&self, measured: &Measured, edge_fields: &[Field]) -> Result<Combiner, Error> {
         let Some(rest) = &self.rest else { return Ok(Combiner(None)) };
-        let edge_fields = giving_way::fields_if(measured.types.last() == Some(&GIVES_WAY), edge_fields);
-        let mut types = measured.types.iter().map(|&code| Type::ALL[usize::from(code)]);
+        let mut types = measured.types.iter().map(|&code| Type::ALL[usize::from(code % (1 << TYPE_BITS))]);
         let mut terms = Vec::new();
         for end in End::BOTH {
             let mut offset = 1;
@@ -260,7 +257,8 @@ impl Quantity {
         let fields = Vec::from_iter(
             terms
                 .iter()
-                .flat_map(|term| term.packed_type().fields(&term.name))
+                .zip(measured.types.iter().map(|code| Makeup::unpacked(code >> TYPE_BITS)))
+                .flat_map(|(term, makeup)| term.packed_type().fields(&term.name).map(move |it| makeup.on(it)))
                 .chain(edge_fields.iter().cloned()),
         );
         let (formula, untyped) = or_untyped_as_null(rest, &fields, |rest| self.bind_value(rest, &fields))?;
@@ -385,8 +383,6 @@ pub struct Recorder {
     /// That of the whole expression.
     numbers: Numbers,
     is_cut: bool,
-    /// Whether decimals from text [give way](giving_way) in it.
-    gives_way: bool,
 }
 
 impl Recorder {
@@ -403,8 +399,7 @@ impl Recorder {
                 .terms
                 .iter()
                 .flatten()
-                .map(|term| term.of_type as u8)
-                .chain(self.gives_way.then_some(GIVES_WAY))
+                .map(|term| term.makeup.packed() << TYPE_BITS | term.of_type as u8)
                 .collect(),
             numbers: self.numbers,
             widths,

@@ -14,7 +14,7 @@ use crate::evaluate::Chunk;
 use crate::expression::{Expression, with_digits};
 use crate::formula::Formula;
 use crate::operand::{Operand, field_named};
-use crate::{cells, giving_way, units};
+use crate::{cells, units};
 
 /// A parsed value, which knows nothing yet of any table.
 pub struct RowValue(Calculation);
@@ -78,10 +78,9 @@ impl RowValue {
             (rest, _) => {
                 let fields = Vec::from_iter(self.0.fields_of_calls(of_calls).chain(fields.iter().cloned()));
                 units::refuse_ticks(rest, &fields)?;
-                let fields = giving_way::fields_for(rest, &fields);
                 let (formula, untyped) =
                     or_untyped_as_null(rest, &fields, |rest| Formula::bind(rest, &fields, bind))?;
-                let numbers = cells::numbers_of(formula.of_type, &rest.with_nulls(&untyped), &fields);
+                let numbers = cells::numbers_of(&formula, &rest.with_nulls(&untyped), &fields);
                 let names = self.0.calls.iter().map(|(_, name)| name.clone());
                 Way::Formula {
                     formula,

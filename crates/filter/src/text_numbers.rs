@@ -30,7 +30,7 @@ impl Sizes {
             .ok()
             .filter(|_| !text.contains(char::is_alphabetic) || text.contains(['.', '+', '-']));
         let is_mark = |mark| MINUSES.contains(&mark) || OTHER_MARKS.contains(mark);
-        let digits = text.trim_matches(is_mark);
+        let digits = if is_id { text } else { without_unit(text) }.trim_matches(is_mark);
         if plain.is_none() && !digits.starts_with(|c: char| c.is_ascii_digit()) {
             return None;
         }
@@ -66,6 +66,27 @@ impl Sizes {
              load numbers that are as plain as -1234.5 with --type COLUMN=decimal, write times of day as 09:05 or 21:05 and \
              dates as 2026-08-31, and choose codes with starts_with"
         )))
+    }
+}
+
+/// `text` without a word that a space parts from it, as in `900.00 USD`, `R$ 900`, `CHF 900` and `900 days 00:00:00`.
+fn without_unit(text: &str) -> &str {
+    let is_currency = |word: &str| {
+        (1..=3).contains(&word.chars().count())
+            && word.chars().all(|it| it.is_ascii_uppercase() || it == '$')
+            && (word.len() == 3 || word.contains('$'))
+    };
+    let is_unit = |word: &str| {
+        is_currency(word)
+            || ["zł", "kr", "Kč", "Ft", "day", "days"].contains(&word.split(' ').next().unwrap_or(word))
+    };
+    match text.split_once([' ', '\u{a0}']) {
+        Some((word, rest)) if is_currency(word) => rest,
+        Some((number, word)) if is_unit(word) => number,
+        _ => text
+            .rsplit_once([' ', '\u{a0}'])
+            .filter(|(_, word)| is_unit(word))
+            .map_or(text, |(number, _)| number),
     }
 }
 

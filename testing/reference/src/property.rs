@@ -20,7 +20,7 @@ pub(crate) struct Property {
     pub is_padded: bool,
     /// Whether it has integers that their files declare as decimals.
     pub is_whole_decimal: bool,
-    /// Whether it has the floats of short decimals that were read from text.
+    /// Whether it has the floats of decimals that were read from text.
     pub is_from_text: bool,
 }
 
@@ -45,7 +45,7 @@ impl Property {
             kind: Some(field.kind).filter(|_| !field.is_untyped),
             is_padded: field.is_padded,
             is_whole_decimal: field.places == Some(0),
-            is_from_text: field.places.is_some() && field.precision.is_none(),
+            is_from_text: field.places.is_some(),
             ..self
         }
     }
@@ -90,7 +90,7 @@ impl PropertyBuilder {
                 kind: None,
                 is_padded: field.is_padded,
                 is_whole_decimal: field.places == Some(0),
-                is_from_text: field.places.is_some() && field.precision.is_none(),
+                is_from_text: field.places.is_some(),
             },
             places: HashMap::default(),
         }

@@ -103,9 +103,15 @@ pub fn precision_of(plain: &str) -> [usize; 2] {
     [(whole.trim_start_matches(['-', '0']).len() + fraction.len()).max(1), fraction.len()]
 }
 
-/// Fails if a `number` of the column `name` has more digits before its point than a precision leaves there.
+/// Fails if a `number` of the column `name` has more digits before or after its point than a precision leaves there.
 fn check_fit(name: &str, [all, scale]: Precision, number: &str) -> Result<(), String> {
     let [needed, places] = precision_of(number);
+    if places > scale.into() || !number.ends_with(|last: char| last.is_ascii_digit()) {
+        return Err(format!(
+            "`{name}` has {number:.80}, which DECIMAL({all},{scale}) cannot hold; load the snapshot again with a type that has more \
+             places, as in --type '{name}=decimal(38,18)', or with --type {name}=float"
+        ));
+    }
     if number == "0" || needed - places + usize::from(scale) <= usize::from(all) {
         return Ok(());
     }

@@ -52,6 +52,12 @@ impl<'a> Target<'a> {
     pub fn push(&self, cell: Cell, column: &mut ColumnBuilder) -> Result<(), String> {
         if self.is_id {
             column.push(id(cell, self)?);
+        } else if self.field.kind == Kind::Text && self.field.is_visible() && self.nulls.doubts_empty(cell) {
+            return Err(format!(
+                "`{}` is \"\", which pandas writes for NULL, and Arrow and R for the empty string; pass --null '' if it is NULL, and \
+                 --null '\\N' if it is not",
+                self.field.name
+            ));
         } else if self.nulls.has(cell) {
             column.push(Value::Null);
         } else if self.is_respelled {
@@ -105,7 +111,8 @@ impl<'a> Target<'a> {
             Kind::Text if has_no_null_words && run.is_utf8() => {
                 self.push_each(run, 0, position, column, |row| {
                     let text = run.cell(row, position).text;
-                    let may_be_float = || self.doubts_points && text.iter().any(|byte| b".+".contains(byte));
+                    let may_be_float =
+                        || text.contains(&b'+') || (self.doubts_points && text.contains(&b'.'));
                     (nulls::is_surely_not_null(text) && !may_be_float()).then_some(Value::String(text))
                 })
             }
@@ -142,6 +149,13 @@ fn id<'a>(cell: Cell<'a>, target: &Target) -> Result<Value<'a>, String> {
         _ if cell.text.is_empty() || nulls.has(cell) => Value::Null,
         Kind::Int => integer_id(cell.text, name, is_chosen)?,
         _ if nulls.doubts_id(cell) => return Err(nulls::doubt(name, &excerpt(cell.text))),
+        _ if !is_chosen && value::may_be_rounded(cell.text) => {
+            return Err(format!(
+                "`{name}` is {}, which was written as a float and may have lost digits; write the ids again in full, or if it \
+                 is a code, pass --type {name}=text",
+                show(cell.text)
+            ));
+        }
         _ if doubts_points && value::whole_float(cell.text).is_some() => {
             return Err(format!(
                 "`{name}` is {}, which as a string is another id than that number without a point; if ids are numbers, \
@@ -170,13 +184,11 @@ fn integer_id(text: &[u8], name: &str, is_chosen: bool) -> Result<Value<'static>
             )),
         };
     }
-    // A spreadsheet writes a long number as `1.23457E+11`. Other programs write all digits, and spell the exponent otherwise.
-    let is_from_spreadsheet = text.windows(2).any(|pair| pair == b"E+");
     match value::whole_float(text) {
         Some(id) if !is_chosen && value::may_be_thousands(text) => refuse(&format!(
             "may be {id} or {id}000; write ids without separators, or if it is {id}, pass --type {name}=integer"
         )),
-        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !is_from_spreadsheet) => {
+        Some(id) if id.abs() < value::EXACT_FLOATS as f64 && (is_chosen || !value::may_be_rounded(text)) => {
             Ok(Value::Int(id as i64))
         }
         Some(_) => refuse("was written as a float and may have lost digits; write the ids again as integers"),

@@ -38,11 +38,14 @@ impl Mark {
     }
 }
 
-/// Whether the current record has, without quotes, the `names` of a header, of which `ids` are at these positions.
+/// Whether the current record has the `names` of a header, of which `ids` are at these positions. Quotes set a row apart from
+/// a header that has none.
 #[inline]
-pub fn is_like_header(records: &Records, names: &[String], ids: &[usize]) -> bool {
+pub fn is_like_header(records: &Records, names: &[String], ids: &[usize], is_quoted: bool) -> bool {
     let is_there = |name: &String| {
-        records.cells().any(|cell| !cell.quoted && cell.text.eq_ignore_ascii_case(name.as_bytes()))
+        records
+            .cells()
+            .any(|cell| (is_quoted || !cell.quoted) && cell.text.eq_ignore_ascii_case(name.as_bytes()))
     };
     ids.iter().map(|&position| &names[position]).all(is_there)
         && names.iter().filter(|name| !name.is_empty()).take(NAMES_COMPARED).all(is_there)

@@ -164,9 +164,9 @@ impl Reader {
         let Some(header) = &dialect.header_mark else { return Ok(true) };
         match header.is_of(records) {
             true if has_integers || dialect.is_header_given => Ok(false),
-            false if has_integers || !doubts::is_like_header(records, &dialect.names, &self.id_positions) => Ok(true),
+            false if has_integers || !doubts::is_like_header(records, &dialect.names, &self.id_positions, dialect.quotes_first_line) => Ok(true),
             _ => Err("it may be a row or repeat the header; if files were joined here, load them as a folder, or pass \
-                      --header if their headers are the same, and if it is a row, put its fields in quotes"
+                      --header if their headers are the same, and if it is a row, put its fields in quotes and the header's not"
                 .to_owned()),
         }
     }

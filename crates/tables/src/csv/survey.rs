@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use phantom_format::columns::Kind;
 use phantom_store::file::File;
 
 use super::headers::{self, Header};
@@ -87,7 +88,9 @@ pub fn agree_on_quotes(surveys: &mut [Survey]) {
     let has_other_null = dialects.iter().any(|dialect| dialect.quotes_first_line && !dialect.quotes_nulls);
     let quoting = dialects.iter().filter(|dialect| dialect.means_quotes);
     let quoting = BTreeSet::from_iter(quoting.map(|dialect| dialect.syntax.delimiter));
+    let has_proof = dialects.iter().any(|dialect| dialect.quotes_nulls && !dialect.doubts_quoted_nulls);
     for dialect in dialects {
+        dialect.doubts_quoted_nulls &= !has_proof;
         dialect.quotes_nulls &= !has_other_null;
         dialect.means_quotes = quoting.contains(&dialect.syntax.delimiter);
     }
@@ -258,6 +261,7 @@ impl<'a> Surveyor<'a> {
             quotes_first_line: first.is_quoted,
             quotes_all: first.is_quoted && !sampler.saw_bare_field,
             quotes_nulls: first.is_quoted && !sampler.saw_bare_null,
+            doubts_quoted_nulls: first.is_quoted && sampler.saw_bare_field && !sampler.has_quoted_null(),
         };
         let is_compressed = syntax.compression.is_some();
         let basis =
@@ -298,6 +302,8 @@ struct Sampler<'a> {
     /// Whether a field had no quotes, and whether such a field was NULL or R's `NA`.
     saw_bare_field: bool,
     saw_bare_null: bool,
+    /// For each column, whether it had `""`.
+    saw_quoted_empty: Vec<bool>,
     /// Whether a malformed record had a backslash before a quote.
     needs_escape: bool,
     has_seen_all: bool,
@@ -335,6 +341,7 @@ impl<'a> Sampler<'a> {
             saw_needed_quotes: false,
             saw_bare_field: false,
             saw_bare_null: false,
+            saw_quoted_empty: vec![false; records.len()],
             has_seen_all: false,
             needs_escape: records.has_escaped_quote && records.last_line > records.start,
         }
@@ -398,6 +405,10 @@ impl<'a> Sampler<'a> {
                 true => doubts::row_in_quotes(records, &Shape { width, integers: Vec::new() }).is_none(),
                 false => records.cells().any(has_delimiter),
             };
+        self.saw_quoted_empty
+            .iter_mut()
+            .zip(records.cells())
+            .for_each(|(saw, cell)| *saw |= cell.quoted && cell.text.is_empty());
         for ((column, cell), &notation) in self.columns.iter_mut().zip(records.cells()).zip(&self.notations) {
             let is_null = self.nulls.has(cell);
             self.saw_bare_field |= !cell.quoted;
@@ -406,6 +417,14 @@ impl<'a> Sampler<'a> {
                 column.add(cell.text, notation);
             }
         }
+    }
+
+    /// Whether it has seen `""` among numbers or times, where that can only be NULL.
+    fn has_quoted_null(&self) -> bool {
+        self.columns
+            .iter()
+            .zip(&self.saw_quoted_empty)
+            .any(|(column, &saw)| saw && column.kind().is_some_and(|kind| kind != Kind::Text))
     }
 
     fn into_survey(mut self, file: &File, dialect: Dialect) -> Survey {

@@ -13,12 +13,13 @@ use parquet::file::FOOTER_SIZE;
 use parquet::file::metadata::{
     FooterTail, ParquetMetaData, ParquetMetaDataOptions, ParquetMetaDataReader, ParquetStatisticsPolicy,
 };
+use phantom_format::columns::Kind;
 use phantom_store::file::{File, Handle};
 
 use super::contain::{contain, damaged};
 use super::hints::{self, Hint};
 use super::outline::Outline;
-use super::{convert, wide_wholes};
+use super::{convert, ranges, wide_wholes};
 use crate::split::Format;
 use crate::survey::{Evidence, Found, Survey, Weight};
 use crate::text::sample::Sample;
@@ -87,6 +88,14 @@ impl Footer {
             let schema = parquet_to_arrow_schema(metadata.file_metadata().schema_descr(), None)?;
             Ok::<_, ParquetError>(Self { metadata: Arc::new(metadata), schema, start })
         })
+    }
+
+    /// Its index, if pandas has stored that as a range.
+    pub fn range(&self) -> Option<ranges::Range> {
+        ranges::Range::of(
+            self.value_of(ranges::KEY)?.as_bytes(),
+            self.metadata.file_metadata().num_rows() as u64,
+        )
     }
 
     /// The number, among the file's columns of values, of the flat column called `name`.
@@ -178,7 +187,10 @@ fn outline<'a>(file: &File, footer: &'a Bytes) -> Result<Outline<'a>, Error> {
 
 /// Surveys a file from its footer alone. A coordinator does this, so only the schema is ever held in parsed form.
 pub fn survey(file: &File, weight: &Weight) -> Result<Survey, Error> {
-    describe(file, weight).map(|described| described.survey)
+    let Described { mut survey, index, .. } = describe(file, weight)?;
+    let index = index.filter(|name| survey.columns.iter().all(|found| found.name != *name));
+    survey.columns.extend(index.map(|name| Found { name, kind: Evidence::Declared(Kind::Int) }));
+    Ok(survey)
 }
 
 /// A file's survey, and what else a table with a log must know of it.
@@ -187,6 +199,8 @@ pub struct Described {
     /// The field id of each column that has one.
     pub ids: Vec<Option<i32>>,
     pub is_by_spark: bool,
+    /// The name of its [range](ranges), which is no column of a table with a log.
+    index: Option<String>,
 }
 
 pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
@@ -236,7 +250,7 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
         bytes = bytes.saturating_add(group_bytes);
     };
     let parsed_bytes = FOOTER_EXPANSION * footer.len() + outline.schema_bytes + outline.group_bytes();
-    let hints = contain(file, || outline.visit_groups(add_group))?;
+    let [hints, note] = contain(file, || outline.visit_groups(add_group))?;
     let hints = hints.filter(|hints| hints.len() <= LARGEST_HINTS).and_then(hints::read).unwrap_or_default();
     let mut wide = BTreeSet::new();
     if parsed_bytes <= LARGEST_SCHEMA && flat.values().any(|leaf| wide_wholes::may_be_wide(leaf)) {
@@ -288,7 +302,8 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
         bytes,
     };
     let is_by_spark = memchr::memmem::find(&footer, super::calendar::SPARK_VERSION.as_bytes()).is_some();
-    Ok(Described { survey, ids, is_by_spark })
+    let index = note.and_then(|note| ranges::Range::of(note, rows)).map(|range| range.name);
+    Ok(Described { survey, ids, is_by_spark, index })
 }
 
 /// Calls `visit` with the path and the rows of each row group that a `_metadata` file lists in other files. There are none if it is

@@ -26,6 +26,7 @@ mod layout;
 mod open;
 mod outline;
 mod pages;
+mod ranges;
 mod read;
 mod slicer;
 mod verbatim;

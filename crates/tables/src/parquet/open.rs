@@ -40,9 +40,12 @@ impl OpenSplit {
             None => footer.column(name),
         };
         let position = |field: &Field| match decimal::owner(&field.name) {
-            Some(owner) => {
-                column(owner).filter(|&at| convert::most_digits(&schema.column(at)) > decimal::FLOAT_DIGITS)
-            }
+            // A chosen type has its places checked, however short the values are.
+            Some(owner) => column(owner).filter(|&at| {
+                let column = schema.column(at);
+                let has_more_places = field.places.is_some_and(|places| column.type_scale() > places.into());
+                has_more_places || convert::most_digits(&column) > decimal::FLOAT_DIGITS
+            }),
             None => column(&field.name),
         };
         let positions = split.table.fields.iter().map(position).collect();

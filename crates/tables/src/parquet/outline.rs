@@ -118,9 +118,9 @@ impl<'a> Outline<'a> {
         self.groups * (size_of::<RowGroupMetaData>() + self.columns * size_of::<ColumnChunkMetaData>())
     }
 
-    /// Reads the rest, and returns only Arrow's schema, if that is there. `visit` gets the rows and the uncompressed bytes of
+    /// Reads the rest, and returns only Arrow's schema and pandas' note, if those are there. `visit` gets the rows and the uncompressed bytes of
     /// each row group, and the path of its file if that is another.
-    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64, &'a [u8])) -> Result<Option<&'a [u8]>> {
+    pub fn visit_groups(self, mut visit: impl FnMut(u64, u64, &'a [u8])) -> Result<[Option<&'a [u8]>; 2]> {
         let Self { mut input, unread, groups, .. } = self;
         for _ in 0..groups {
             let mut rows = 0;
@@ -152,11 +152,11 @@ impl<'a> Outline<'a> {
             input.read_struct_end()?;
             visit(rows, bytes, path);
         }
-        let mut arrow_schema = None;
+        let mut notes = [None; 2];
         loop {
             let field = input.read_field_begin()?;
             match (field.id, field.field_type) {
-                (_, TType::Stop) => return Ok(arrow_schema),
+                (_, TType::Stop) => return Ok(notes),
                 (Some(PAIRS), TType::List) => {
                     let list = input.read_list_begin()?;
                     if list.size as usize > MOST_PAIRS {
@@ -164,8 +164,11 @@ impl<'a> Outline<'a> {
                     }
                     for _ in 0..list.size {
                         let (key, value) = next_pair(&mut input, &unread)?;
-                        if key == ARROW_SCHEMA_META_KEY.as_bytes() {
-                            arrow_schema = Some(value);
+                        if let Some(at) = [ARROW_SCHEMA_META_KEY, super::ranges::KEY]
+                            .iter()
+                            .position(|it| it.as_bytes() == key)
+                        {
+                            notes[at] = Some(value);
                         }
                     }
                 }

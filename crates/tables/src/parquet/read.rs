@@ -37,6 +37,8 @@ pub struct Reader {
     row: usize,
     /// The rows of the file that are left out.
     deleted: RowSet,
+    /// The number of the field that pandas has stored as a range, and that range.
+    index: Option<(usize, super::ranges::Range)>,
 }
 
 /// Some columns of all of a file that is no table of a graph, a chunk at a time. Stop at the first error.
@@ -62,7 +64,21 @@ impl Reader {
         let groups = open.groups();
         let earlier = open.footer.metadata.row_groups()[..groups.start].iter();
         let row = earlier.map(|group| group.num_rows() as usize).fold(0, usize::saturating_add);
+        let lacks = |name: &str| {
+            open.split
+                .table
+                .fields
+                .iter()
+                .zip(&open.positions)
+                .position(|(field, at)| field.name == name && at.is_none())
+        };
+        let index = open
+            .footer
+            .range()
+            .filter(|_| open.split.entry().is_none())
+            .and_then(|range| Some((lacks(&range.name)?, range)));
         Self {
+            index,
             open,
             allowance,
             groups,
@@ -91,7 +107,7 @@ impl Reader {
             return Ok(());
         }
         let (chunks, fetched_bytes) = self.column_chunks(group)?;
-        if chunks.is_empty() {
+        if chunks.is_empty() && self.index.is_none() && self.open.split.entry().is_none() {
             return Err(damaged(&self.open.split.file, "its ids are missing"));
         }
         let present = self
@@ -185,7 +201,7 @@ impl Reader {
 
 impl Batches for Reader {
     fn has(&self, field: usize) -> bool {
-        self.open.positions[field].is_some()
+        self.open.positions[field].is_some() || self.index.as_ref().is_some_and(|(at, _)| *at == field)
     }
 
     fn next_batch(&mut self) -> Result<Option<Vec<Column>>, Error> {
@@ -205,6 +221,16 @@ impl Batches for Reader {
                 },
             );
         let mut columns: Vec<_> = columns.collect();
+        if let Some((at, range)) = &self.index {
+            let kind = columns[*at].kind();
+            let misfit = || {
+                Error::at(
+                    &self.open.split,
+                    format!("its index `{}` has integers, and not {kind}", range.name),
+                )
+            };
+            columns[*at] = range.values(self.row..self.row + rows, kind).ok_or_else(misfit)?;
+        }
         if !self.deleted.is_empty() {
             let kept = Bitmap::from_iter(
                 (0..rows).map(|row| !self.deleted.contains(self.row.saturating_add(row) as u64)),

@@ -63,6 +63,9 @@ pub struct Dialect {
     pub quotes_all: bool,
     /// Whether `""` is NULL: it `quotes_first_line`, and no such file of its table has a sampled NULL without quotes.
     pub quotes_nulls: bool,
+    /// Whether nothing shows that it does: it leaves numbers without quotes, and has no `""` among them.
+    #[serde(default)]
+    pub doubts_quoted_nulls: bool,
 }
 
 impl Dialect {

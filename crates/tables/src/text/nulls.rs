@@ -17,6 +17,7 @@ pub struct Nulls<'a> {
     quotes_first_line: bool,
     quotes_all: bool,
     is_quoted_empty_null: bool,
+    doubts_quoted_empty: bool,
 }
 
 impl<'a> Nulls<'a> {
@@ -24,12 +25,19 @@ impl<'a> Nulls<'a> {
         let Dialect { quotes_first_line, quotes_all, quotes_nulls, .. } = *dialect;
         let is_quoted_empty_null =
             if words.is_empty() { quotes_nulls } else { words.contains(&String::new()) };
-        Self { words, quotes_first_line, quotes_all, is_quoted_empty_null }
+        let doubts_quoted_empty = words.is_empty() && quotes_nulls && dialect.doubts_quoted_nulls;
+        Self { words, quotes_first_line, quotes_all, is_quoted_empty_null, doubts_quoted_empty }
     }
 
     /// For a survey, which has yet to learn how the file uses quotes. It takes no word in them as evidence of a kind.
     pub fn in_samples(words: &'a [String]) -> Self {
-        Self { words, quotes_first_line: true, quotes_all: true, is_quoted_empty_null: true }
+        Self {
+            words,
+            quotes_first_line: true,
+            quotes_all: true,
+            is_quoted_empty_null: true,
+            doubts_quoted_empty: false,
+        }
     }
 
     /// Whether `cell` is NULL in a column of any kind.
@@ -42,6 +50,12 @@ impl<'a> Nulls<'a> {
                     && self.is_bare(cell)
             }
         }
+    }
+
+    /// Whether `cell` is a `""` that pandas would have written for NULL, and Arrow or R for the empty string.
+    #[inline]
+    pub fn doubts_empty(&self, cell: Cell) -> bool {
+        self.doubts_quoted_empty && cell.quoted && cell.text.is_empty()
     }
 
     /// Whether `cell` may be either NULL or a property's text. R writes `NA`, and has all text in quotes.

@@ -47,6 +47,20 @@ pub fn whole_float(text: &[u8]) -> Option<f64> {
     (float.fract() == 0.0 && !is_zero_padded(text.as_bytes()) && !has_fraction()).then_some(float)
 }
 
+/// Whether `text` is a whole number that may have been cut to a few digits. A spreadsheet writes any long one as `1.23457E+11`, with a comma in
+/// some countries, and C's `%g` keeps six digits. R writes `1e+05` and `1.2e+08` only where they are exact and shorter than all the digits.
+pub fn may_be_rounded(text: &[u8]) -> bool {
+    let Some(plus) = text.iter().position(|&byte| byte == b'+') else { return false };
+    let [mantissa @ .., letter @ (b'e' | b'E')] = unsigned(&text[..plus]) else { return false };
+    let fraction = match mantissa {
+        [b'1'..=b'9'] => &[][..],
+        [b'1'..=b'9', b'.' | b',', fraction @ ..] if is_whole(fraction) => fraction,
+        _ => return false,
+    };
+    let Some(exponent) = parse_int(&text[plus..]) else { return false };
+    *letter == b'E' || ((4..=5).contains(&fraction.len()) && exponent > 5)
+}
+
 /// The value of a number with no exponent and no leading zero, if it is so short that one division gives its nearest float.
 #[inline]
 pub fn short_float(text: &[u8]) -> Option<f64> {

@@ -33,6 +33,7 @@ pub fn alike(mut parts: Vec<Expression<'_>>) -> Result<Vec<Expression<'_>>> {
             *part = Expression::Literal(date_if_midnight(parse_time(str::from_utf8(text)?)?));
         }
     }
+    let parts = super::giving_way::given_way(parts, false);
     let width = widest(&parts);
     Ok(parts.into_iter().map(|part| Expression::Coalesce(vec![part], width)).collect())
 }

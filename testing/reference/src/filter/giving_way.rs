@@ -1,19 +1,21 @@
-//! Short decimals from text are doubles throughout an expression in which one meets a 32-bit float, or is in a product of three decimals.
+//! Decimals from text are doubles in an operation in which one meets a 32-bit float, or makes a product of three decimals.
 
 use super::{Expression, Width};
+use crate::value::Value;
+
+/// The operands of one operation, which may be a product, with doubles in place of any amounts that give way there.
+pub(super) fn given_way<'g>(parts: Vec<Expression<'g>>, is_product: bool) -> Vec<Expression<'g>> {
+    let has_single = parts.iter().any(|part| part.width() == Some(Width::Single));
+    let decimals = parts.iter().filter(|part| part.width() == Some(Width::Decimal));
+    let gives_way = has_single || (is_product && decimals.map(Expression::factors).sum::<usize>() > 2);
+    let as_double = |part: Expression<'g>| match part.factors_of_text().filter(|_| gives_way) {
+        Some(_) => Expression::Arithmetic(part.into(), vec![('*', Expression::Literal(Value::Float(1.0)))]),
+        None => part,
+    };
+    parts.into_iter().map(as_double).collect()
+}
 
 impl Expression<'_> {
-    pub(super) fn gives_way(&self) -> bool {
-        let (values, conditions) = self.parts();
-        let any = |test: fn(&Self) -> bool| values.iter().any(|value| value.has_value(test));
-        let has_text = any(Self::is_from_text);
-        let has_single =
-            any(|it| matches!(it, Self::Property(_) | Self::Used(..)) && it.width() == Some(Width::Single));
-        let factors = values.iter().map(|value| value.factors()).fold(self.factors(), usize::max);
-        (has_text && (has_single || factors > 2))
-            || values.iter().chain(&conditions).any(|part| part.gives_way())
-    }
-
     /// Its factors, if it is a decimal that comes from text.
     pub(crate) fn factors_of_text(&self) -> Option<usize> {
         (self.width() == Some(Width::Decimal) && self.has_value(Self::is_from_text)).then(|| self.factors())

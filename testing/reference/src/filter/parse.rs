@@ -8,6 +8,7 @@ use std::vec;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::arithmetic::Width;
+use super::giving_way::given_way;
 use super::tokens::{self, Token};
 use super::{Comparison, Expression, Scope, Used, calls, times};
 use crate::graph::Graph;
@@ -43,20 +44,8 @@ pub(super) fn parse_tokens<'g>(
     tokens: Vec<Token>,
     scope: Scope,
 ) -> Result<Expression<'g>> {
-    let exact = parse_as(graph, used, tokens.clone(), scope, false)?;
-    if exact.gives_way() { parse_as(graph, used, tokens, scope, true) } else { Ok(exact) }
-}
-
-/// Decimals from text are doubles if it `gives_way`.
-pub(super) fn parse_as<'g>(
-    graph: &'g Graph,
-    used: &'g Used,
-    tokens: Vec<Token>,
-    scope: Scope,
-    gives_way: bool,
-) -> Result<Expression<'g>> {
     let tokens = tokens.into_iter().peekable();
-    let mut parser = Parser { graph, used, scope, tokens, depth: 0, gives_way };
+    let mut parser = Parser { graph, used, scope, tokens, depth: 0 };
     let expression = parser.disjunction()?;
     match parser.tokens.next() {
         Some(token) => bail!("unexpected {token:?}"),
@@ -72,7 +61,6 @@ struct Parser<'g> {
     scope: Scope,
     tokens: Tokens,
     depth: usize,
-    gives_way: bool,
 }
 
 impl<'g> Parser<'g> {
@@ -95,7 +83,7 @@ impl<'g> Parser<'g> {
     fn predicate(&mut self) -> Result<Expression<'g>> {
         let left = self.sum()?;
         if let Some(&(_, accept)) = COMPARISONS.iter().find(|(symbol, _)| self.eat(symbol)) {
-            return Ok(Expression::Compare(Box::new([left, self.sum()?]), accept));
+            return Ok(Expression::Compare(Box::new(settled([left, self.sum()?], false)), accept));
         }
         if self.eat("is") {
             let negated = self.eat("not");
@@ -124,6 +112,7 @@ impl<'g> Parser<'g> {
             let low = self.sum()?;
             self.expect("and")?;
             let high = self.sum()?;
+            let [left, low, high] = settled([left, low, high], false);
             let width = widest([&left, &low, &high]);
             let compare = |accept, limit| {
                 Expression::Compare(Box::new([left.clone(), limit].map(|it| widened(it, width))), accept)
@@ -195,7 +184,9 @@ impl<'g> Parser<'g> {
         while self.eat("when") {
             let test = self.disjunction()?;
             conditions.push(match subject.clone() {
-                Some(subject) => Expression::Compare(Box::new([subject, test]), Ordering::is_eq),
+                Some(subject) => {
+                    Expression::Compare(Box::new(settled([subject, test], false)), Ordering::is_eq)
+                }
                 None => test,
             });
             self.expect("then")?;
@@ -281,7 +272,7 @@ impl<'g> Parser<'g> {
             _ if reads_row && ["src", "dst"].contains(&name) => {
                 Ok(Expression::End(self.graph, usize::from(name == "dst")))
             }
-            _ if reads_row && let Some(column) = stored(&self.graph.edge_columns, name, self.gives_way) => {
+            _ if reads_row && let Some(column) = stored(&self.graph.edge_columns, name) => {
                 Ok(Expression::OfRow(Box::new(column)))
             }
             _ => bail!("there is no edge column {name:?}"),
@@ -289,13 +280,12 @@ impl<'g> Parser<'g> {
     }
 
     fn vertex_column(&self, name: &str) -> Result<Expression<'g>> {
-        let property = stored(&self.graph.columns, name, self.gives_way);
-        let used = self.used.columns.get(name).map(|values| match self.used.from_text.get(name) {
-            Some(_) if self.gives_way => {
-                followed_by(Expression::Used(values, None), '*', Expression::Literal(Value::Float(1.0)))
-            }
-            factors => Expression::Used(values, factors.copied()),
-        });
+        let property = stored(&self.graph.columns, name);
+        let used = self
+            .used
+            .columns
+            .get(name)
+            .map(|values| Expression::Used(values, self.used.from_text.get(name).copied()));
         match property.or(used) {
             Some(column) => Ok(column),
             None if name == "id" => Ok(Expression::Id(self.graph)),
@@ -337,6 +327,7 @@ fn is(token: &Token, expected: &str) -> bool {
 
 /// Arithmetic goes from left to right, so a long chain stays flat.
 fn followed_by<'g>(all: Expression<'g>, operator: char, next: Expression<'g>) -> Expression<'g> {
+    let [all, next] = settled([all, next], operator == '*');
     let (first, mut rest) = match all {
         Expression::Arithmetic(first, rest) => (first, rest),
         other => (Box::new(other), Vec::new()),
@@ -345,13 +336,14 @@ fn followed_by<'g>(all: Expression<'g>, operator: char, next: Expression<'g>) ->
     Expression::Arithmetic(first, rest)
 }
 
-fn stored<'g>(
-    columns: &'g BTreeMap<String, Property>,
-    name: &str,
-    gives_way: bool,
-) -> Option<Expression<'g>> {
+fn settled<const N: usize>(parts: [Expression; N], is_product: bool) -> [Expression; N] {
+    let mut parts = given_way(parts.into(), is_product).into_iter();
+    std::array::from_fn(|_| parts.next().expect("they are as many"))
+}
+
+fn stored<'g>(columns: &'g BTreeMap<String, Property>, name: &str) -> Option<Expression<'g>> {
     let digits = columns.get(&phantom_format::columns::decimal::digits_name(name));
-    columns.get(name).map(|values| match digits.filter(|_| !(gives_way && values.is_from_text)) {
+    columns.get(name).map(|values| match digits {
         Some(digits) => Expression::Decimal(values, digits),
         None => Expression::Property(values),
     })

@@ -52,8 +52,7 @@ impl Outline {
 
     fn cut<'g>(graph: &'g Graph, used: &'g Used, text: &str, scope: Scope) -> Result<(Self, Vec<Call<'g>>)> {
         let tokens = tokens::split(text)?;
-        let parse =
-            |tokens: &[Token], gives_way| parse::parse_as(graph, used, tokens.to_vec(), scope, gives_way);
+        let parse = |tokens: &[Token]| parse::parse_tokens(graph, used, tokens.to_vec(), scope);
         let mut unread = &tokens[..];
         let mut outline = Vec::new();
         let mut calls = Vec::new();
@@ -75,13 +74,8 @@ impl Outline {
                 ensure!(inside.first().is_some_and(|first| is(first, "where")), "FILTER needs WHERE");
                 filter = Some(&inside[1..]);
             }
-            // The two count as one expression.
-            let gives_way = filter
-                .into_iter()
-                .chain([argument])
-                .any(|it| parse(it, false).is_ok_and(|it| it.gives_way()));
-            let filter = filter.map(|tokens| parse(tokens, gives_way)).transpose()?;
-            let argument = parse(argument, gives_way)?;
+            let filter = filter.map(parse).transpose()?;
+            let argument = parse(argument)?;
             let argument = if function == "sum" { argument.summed() } else { argument };
             let mut frame = None;
             if let [over, Token::Word(name) | Token::Quoted(name), rest @ ..] = unread
