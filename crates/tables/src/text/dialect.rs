@@ -64,7 +64,7 @@ pub struct Dialect {
     /// Whether `""` is NULL: it `quotes_first_line`, and no such file of its table has a sampled NULL without quotes.
     pub quotes_nulls: bool,
     /// Whether nothing shows that it does: it leaves numbers without quotes, and has no `""` among them.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub doubts_quoted_nulls: bool,
 }
 

@@ -24,7 +24,7 @@ fn a_time_in_a_named_zone_is_that_instant() {
         ("2026-10-25T02:30+02:00[Europe/Paris]", "2026-10-25 00:30:00"),
         ("2026-03-01T10:00Z[UTC]", "2026-03-01 10:00:00"),
     ] {
-        assert_alike(&format!("id,t\n1,{time}"), "", &format!("id,t\n1,{utc}"));
+        assert_alike(&format!("id,t\n1,{time}"), "", &format!("id,t\n1,{utc}Z"));
     }
 }
 
@@ -63,8 +63,8 @@ fn a_decimal_point_among_decimal_commas_is_refused() {
 
 #[test]
 fn a_date_that_ends_in_its_year_is_read_in_the_given_order() {
-    let text = "id,d,t\n1,01/02/2026,3.4.2026 9:30\n2,2026-05-06,03-04-2026 18:00:01+01:00";
-    let plain = "id,d,t\n1,2026-02-01,2026-04-03 09:30\n2,2026-05-06,2026-04-03 17:00:01";
+    let text = "id,d,t\n1,01/02/2026,3.4.2026 9:30Z\n2,2026-05-06,03-04-2026 18:00:01+01:00";
+    let plain = "id,d,t\n1,2026-02-01,2026-04-03 09:30Z\n2,2026-05-06,2026-04-03 17:00:01Z";
     assert_alike(text, "--date-order=dmy", plain);
     assert_alike("id,d\n1,01/02/2026", "--date-order=mdy", "id,d\n1,2026-01-02");
     for date in ["01/31/2026", "01/02/26"] {

@@ -18,7 +18,9 @@ fn an_empty_id_in_quotes_is_a_missing_one() {
 
 #[test]
 fn an_empty_property_in_quotes_is_null_where_the_writer_shows_no_other_null() {
-    assert_eq!(rows(&vertices("\"id\",\"land\"\n1,\"\"\n").input()).unwrap(), ["1 NULL"]);
+    assert_refused(&vertices("\"id\",\"land\"\n1,\"\"\n").input(), "pandas writes for NULL");
+    let among_numbers = vertices("\"id\",\"land\",\"x\"\n1,\"\",\"\"\n2,\"a\",5\n");
+    assert_eq!(rows(&among_numbers.input()).unwrap(), ["1 NULL NULL", "2 'a' 5"]);
     assert_eq!(rows(&vertices("\"id\",\"land\"\n\"1\",\"\"\n").input()).unwrap(), ["1 NULL"]);
     assert_eq!(rows(&vertices("\"id\",\"land\"\n1,\"\"\n2,\n").input()).unwrap(), ["1 ''", "2 NULL"]);
 }
