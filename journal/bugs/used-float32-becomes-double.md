@@ -1,6 +1,6 @@
 # A job that uses the `max` of 32-bit floats compares it as a double
 
-**State:** open.
+**State:** mended.
 
 **Found by** an independent test of the clients, as a fraud analyst uses them.
 
@@ -8,7 +8,9 @@
 
 **Cause.** A stored result has no tag for such floats: `PartColumn::of_cells` keeps them as doubles.
 
-**What a fix needs.** A new tag, and so a new version of outputs. Joins between snapshots must carry it, and downloads must write 32-bit floats, since `verify` reads a used result from its file.
-The tag of ranks would not do, because jobs compare those as doubles.
+**Fix.** [The same new version of outputs](text-total-rounded-beside-float32.md) has a tag for them. Downloads still hold doubles, and say in their metadata which columns are widened.
+Storing the shortest decimal's double, 0.7, would have needed no tag, but `risk = a.worst` would then be false.
 
-**Test.** `test_a_used_maximum_of_32_bit_floats_meets_its_threshold` in `python/tests/test_amounts.py` is expected to fail.
+**Test.** `test_a_used_maximum_of_32_bit_floats_meets_its_threshold` in `python/tests/test_amounts.py` failed before.
+
+**Cost.** A result of an earlier build is still compared as doubles.

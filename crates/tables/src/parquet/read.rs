@@ -177,7 +177,7 @@ impl Reader {
     /// How many of the buffered rows make the next chunk: those that every column has, unless they are too large.
     fn next_chunk_rows(&self) -> usize {
         let buffers = || self.columns.iter().flatten().map(ColumnReader::buffer);
-        let mut rows = buffers().map(Column::len).fold(self.chunk_rows, usize::min);
+        let mut rows = buffers().map(Column::len).fold(self.chunk_rows.min(self.rows_left), usize::min);
         while rows > 1
             && buffers().map(|buffer| buffer.memory_of_first(rows)).sum::<usize>() > 2 * CHUNK_BYTES
         {
