@@ -30,9 +30,10 @@ def test_a_duration_is_not_compared_in_its_writers_unit(cluster: phantom.Cluster
     ages = pa.array([timedelta(days=10), timedelta(days=100)], pa.duration("us"))
     accounts = {"id": [1, 2], "age": ages}
     graph = cluster.load(name, EDGE, accounts)
-    for job in [graph.cc(where="age / 86400 < 30"), graph.aggregate({"new": "min(other.age) < 30 * 86400"})]:
-        with pytest.raises(phantom.JobFailed, match="counts microseconds"):
-            job.wait()
+    with pytest.raises(phantom.JobFailed, match="counts microseconds"):
+        graph.cc(where="age / 86400 < 30").wait()
+    with pytest.raises(phantom.JobFailed, match="counts microseconds"):
+        graph.aggregate({"new": "min(other.age) < 30 * 86400"}).wait()
     assert column(graph.cc(where="age > 0 AND age IS NOT NULL")) == [1, 2]
     counted = cluster.load(f"{name}-counted", EDGE, accounts, types={"age": "int"})
     assert column(counted.cc(where="age < 30 * 86400 * 1000000")) == [1]
