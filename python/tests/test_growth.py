@@ -37,7 +37,6 @@ def open_files(process: Path) -> Iterator[tuple[str, int]]:
             yield descriptor.readlink().name, descriptor.stat().st_size
 
 
-@open_bug("many-files-many-objects")
 def test_small_vertex_files_are_stored_together(own: phantom.LocalCluster, tmp_path: Path) -> None:
     files = 100
     for number in range(files):

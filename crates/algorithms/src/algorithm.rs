@@ -172,7 +172,7 @@ pub trait SharedAlgorithm: DeserializeOwned + Send + Sync + 'static {
 /// What is known of a job before its pass runs.
 pub struct Planned<A> {
     /// Its parameters.
-    pub job: A,
+    pub job: std::sync::Arc<A>,
     /// Whether it has a filter.
     pub is_filtered: bool,
     /// Whether it has an `edge_where`.

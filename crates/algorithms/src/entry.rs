@@ -151,7 +151,8 @@ fn planned_sources(job: &Job) -> usize {
 
 fn check<A: SharedAlgorithm>(job: &Job) -> Result<(), String> {
     let explain = |error| with_shared_fields::<A>(job, plainly(error));
-    let algorithm: A = serde_path_to_error::deserialize(&job.params).map_err(explain)?;
+    let algorithm: Arc<A> =
+        job.params.read(|params| serde_path_to_error::deserialize(params)).map_err(explain)?;
     let name = &job.algorithm;
     if !job.share.is_whole() && algorithm.summed_sources(planned_sources(job)).is_none() {
         return Err(format!("a job of {name} cannot be split"));
@@ -198,12 +199,14 @@ fn plainly(error: impl ToString) -> String {
     text.replace("expected i128", "expected a whole number").replace("expected f64", "expected a number")
 }
 
-fn parameters<A: SharedAlgorithm>(job: &Job) -> A {
-    A::deserialize(&job.params).expect("a job is checked before it is planned or run")
+const IS_CHECKED: &str = "a job is checked before it is planned or run";
+
+fn parameters<A: SharedAlgorithm>(job: &Job) -> Arc<A> {
+    job.params.read(|params| A::deserialize(params)).expect(IS_CHECKED)
 }
 
 fn program<A: SharedAlgorithm>(jobs: &[&Job]) -> Program {
-    let jobs: Arc<[A]> = jobs.iter().copied().map(parameters).collect();
+    let jobs: Arc<[A]> = jobs.iter().map(|job| A::deserialize(&*job.params).expect(IS_CHECKED)).collect();
     Box::new(move |graph| {
         let jobs = jobs.clone();
         Box::pin(async move { A::run(&jobs, graph).await })

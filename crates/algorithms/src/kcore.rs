@@ -75,7 +75,7 @@ fn needs(jobs: &[Planned<Cores>], width: usize, narrowing: Narrowing) -> Needs {
         let numbered = kept.filter(|family| family.numbered != 0).count();
         Needs { state: needs.state + Shells::COST * numbered, row_bytes: 2, ..needs }
     };
-    let families = families(jobs.iter().map(|it| &it.job), is_alike);
+    let families = families(jobs.iter().map(|it| &*it.job), is_alike);
     families.chunks(width).map(needs_of).fold(Needs::default(), Needs::max)
 }
 

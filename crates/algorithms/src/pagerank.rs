@@ -232,8 +232,9 @@ fn leaders<'a>(
 
 /// How many lanes the jobs that a narrowing keeps need, and how many of those jobs have less damping than their lane.
 fn count_lanes(jobs: &[Planned<PageRank>], narrowing: Narrowing) -> (usize, usize) {
-    let leaders =
-        leaders(jobs.iter().map(|it| &it.job), |job, other| jobs[job].first_alike == jobs[other].first_alike);
+    let leaders = leaders(jobs.iter().map(|it| &*it.job), |job, other| {
+        jobs[job].first_alike == jobs[other].first_alike
+    });
     let kept = (0..jobs.len()).filter(|&job| narrowing.keeps(job));
     let lanes = kept.clone().fold(0u64, |lanes, job| lanes | 1 << leaders[job]);
     let followers = kept.filter(|&job| jobs[job].job.damping < jobs[leaders[job]].job.damping);

@@ -78,7 +78,7 @@ impl Registry {
 
     /// The parameters of a job whose result is not, if they can be read.
     pub fn rows(self, job: &Job) -> Option<Rows> {
-        (!self.is_by_vertex(&job.algorithm)).then(|| Rows::deserialize(&job.params).ok())?
+        (!self.is_by_vertex(&job.algorithm)).then(|| Rows::deserialize(&*job.params).ok())?
     }
 
     /// What a job reads from the vertices' columns, beside its filters. A job that is wrong reads nothing.

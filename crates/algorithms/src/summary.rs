@@ -54,7 +54,7 @@ impl SharedAlgorithm for Summary {
     }
 
     fn needs(jobs: &[Planned<Self>], _: usize) -> Needs {
-        let Self { values, one_row, .. } = &jobs[0].job;
+        let Self { values, one_row, .. } = &*jobs[0].job;
         let (grouping, words) = match values.has_wide_totals() {
             true => (Needs::of_grouping::<Packed<{ Totals::WIDE }>>(), Totals::WIDE),
             false => (Needs::of_grouping::<Packed<{ Totals::NARROW }>>(), Totals::NARROW),

@@ -27,7 +27,8 @@ pub struct Values {
 
 struct Value {
     name: String,
-    calculation: Calculation,
+    /// Parsed, it takes many times as much, and the leader keeps every queued job's.
+    text: String,
     /// For each of its calls, the position of its argument, and its function.
     calls: Vec<(usize, Function)>,
 }
@@ -103,7 +104,7 @@ impl TryFrom<BTreeMap<String, String>> for Values {
             check_name(&name, &["id"])?;
             let calculation = Calculation::parse(&text).map_err(|error| error.in_value(&name))?;
             let calls = calculation.calls().map(|call| (all.place(call), call.function)).collect();
-            all.values.push(Value { name, calculation, calls });
+            all.values.push(Value { name, text, calls });
         }
         Argument::check_count(&all.arguments)?;
         if all.arguments.is_empty() {
@@ -139,12 +140,15 @@ impl Values {
 
     /// Refuses a value whose aggregates do not go together, as far as the `types` of the measures are known.
     pub fn check_types(&self, types: &[Option<Numbers>]) -> Result<(), String> {
-        self.values.iter().try_for_each(|Value { name, calculation, calls }| {
+        self.values.iter().try_for_each(|Value { name, text, calls }| {
             let of_call = |&(measure, function): &(usize, Function)| {
                 Some((function.gives(types[measure]?), Vec::new()))
             };
             let Some(no_rows) = calls.iter().map(of_call).collect() else { return Ok(()) };
-            calculation.evaluate(no_rows).map(drop).map_err(|error| error.in_value(name))
+            Calculation::parse(text)
+                .and_then(|it| it.evaluate(no_rows))
+                .map(drop)
+                .map_err(|error| error.in_value(name))
         })
     }
 
@@ -246,12 +250,13 @@ impl Values {
         let types =
             Vec::from_iter((0..self.arguments.len()).map(|measure| graph.readings(measure).numbers()));
         let column = |members: Members, position: usize| {
-            let Value { name, calculation, calls } = &self.values[position];
+            let Value { name, text, calls } = &self.values[position];
             let indices = members.indices();
             let of_call = |&(measure, function): &(usize, Function)| {
                 (function.gives(types[measure]), cells(members, &indices, measure, function))
             };
-            let evaluated = calculation.evaluate(calls.iter().map(of_call).collect());
+            let evaluated =
+                Calculation::parse(text).and_then(|it| it.evaluate(calls.iter().map(of_call).collect()));
             let (numbers, cells) = evaluated.map_err(|error| error.in_value(name))?;
             column_of(name, numbers, &cells)
         };

@@ -84,10 +84,6 @@ impl JobLine {
         self.json.clone()
     }
 
-    pub fn lists_sources(&self) -> bool {
-        self.sources > 0
-    }
-
     /// Whether it is too long to be parsed by many requests at once.
     pub fn is_large(&self) -> bool {
         self.json().len() > LARGE_JOB_BYTES

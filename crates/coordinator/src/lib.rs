@@ -57,6 +57,7 @@ mod sessions;
 mod single_flight;
 mod sizing;
 mod source;
+mod steps;
 mod tables;
 mod vertex;
 mod view;

@@ -118,8 +118,8 @@ pub fn runs(view: View, request: &LoadRequest) -> Vec<(Run, Identity)> {
 /// The stored splits that a load may share with that snapshot.
 pub fn splits(view: View, load: &Load) -> BTreeMap<Identity, StoredSplit> {
     let snapshot = named(view, load).filter(|_| !load.splits.distrusts_earlier);
-    let splits = snapshot.into_iter().flat_map(|it| it.split_identities.iter().zip(&it.splits));
-    splits.filter_map(|(&identity, &split)| Some((identity?, split))).collect()
+    let splits = snapshot.into_iter().flat_map(|it| it.split_identities.iter().zip(it.splits.iter()));
+    splits.filter_map(|(&identity, split)| Some((identity?, split))).collect()
 }
 
 /// The snapshot whose shards a load may go on from, if it names one, or else why it cannot.

@@ -83,7 +83,7 @@ impl<'a> View<'a> {
 
     /// Whether both copies of some shard of a snapshot have been missing for long enough to say so.
     pub fn is_lost(self, snapshot: RunId) -> bool {
-        self.replication.objects_of(snapshot).any(|object| self.replication.is_lost(object, self.members))
+        self.replication.missing_of(snapshot).any(|object| self.replication.is_lost(object, self.members))
     }
 
     /// The jobs on a snapshot that have not ended.

@@ -27,7 +27,7 @@ use crate::tokens::{Token, Tokens};
 
 const NEEDS_A_CALL: &str = "count(*), or count, sum, avg, min, max or stddev of an expression";
 
-/// A scheduler parses a queued job's values again and again, so what is more than skimmed is short.
+/// A job's values are parsed several times before it has run, so what is more than skimmed is short.
 const LONGEST_REST: usize = 2_000;
 
 /// So many rows are evaluated together.
@@ -62,7 +62,7 @@ impl Calculation {
         Self::cut(text, false)
     }
 
-    /// The same in a job that has frames. No scheduler parses those, so they may be of any length.
+    /// The same in a job that has frames. Those may be of any length.
     pub(crate) fn parse_over_frames(text: &str) -> Result<Self, Error> {
         Self::cut(text, true)
     }

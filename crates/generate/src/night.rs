@@ -167,7 +167,7 @@ impl<'a> JobWriter<'a> {
             .map(|edge| Id::Int(self.graph.id(self.source_on(edge, backwards))))
             .collect();
         let sources = (source_count > 0).then(|| sources.into_iter().collect());
-        Job { algorithm: algorithm.to_owned(), filter, sources, params, ..Job::default() }
+        Job { algorithm: algorithm.to_owned(), filter, sources, params: params.into(), ..Job::default() }
     }
 
     /// The end from which a search can follow the edge. On a rough graph's fringe it is the outer end instead,

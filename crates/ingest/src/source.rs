@@ -12,6 +12,8 @@ use phantom_tables::{
 };
 use serde::{Deserialize, Serialize};
 
+const UNNAMED_SPLIT: &str = "the input's split ";
+
 /// The planned input of a load.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Source {
@@ -33,9 +35,6 @@ pub struct Share {
     vertex_splits: usize,
     /// How many the whole edge table has.
     edge_splits: usize,
-    /// The vertex table's files, each with its first split. The node that finds an id repeated must name the
-    /// file, which another node may have read.
-    vertex_files: Vec<(usize, String)>,
 }
 
 /// A generator's plan runs to megabytes, and goes to every node. Each can make it again from a few numbers.
@@ -83,12 +82,8 @@ impl Source {
             places: None,
             ..*whole
         };
-        let mut vertex_files: Vec<_> = whole.vertices.iter().enumerate().collect();
-        vertex_files.dedup_by_key(|(_, split)| split.file());
-        let vertex_files =
-            vertex_files.into_iter().map(|(first, split)| (first, split.to_string())).collect();
         let splits = splits.to_vec();
-        Arc::new(Self::Share(Share { plan, splits, vertex_splits, edge_splits, vertex_files }))
+        Arc::new(Self::Share(Share { plan, splits, vertex_splits, edge_splits }))
     }
 
     /// The same input in splits whose bounds are [certain](Plan::uncut), unless they are so already.
@@ -264,11 +259,20 @@ impl Source {
         if let Self::Share(share) = self { share.splits.partition_point(|&own| own < split) } else { split }
     }
 
-    /// Where a split is, for a message.
+    /// A node's `message`, with the file in place of a split that it could [describe](Self::describe) only by number.
+    pub fn name_file_in(&self, message: &str) -> String {
+        let named = || {
+            let (split, rest) = message.strip_prefix(UNNAMED_SPLIT)?.split_once(':')?;
+            Some(format!("{}:{rest}", self.describe(split.parse().ok()?)))
+        };
+        named().unwrap_or_else(|| message.to_owned())
+    }
+
+    /// Where a split is, to begin a message. The node that finds an id repeated may know nothing of the file that it came from.
     pub(crate) fn describe(&self, split: usize) -> String {
         match self {
-            Self::Share(Share { vertex_splits, vertex_files, .. }) if split < *vertex_splits => {
-                vertex_files[vertex_files.partition_point(|&(first, _)| first <= split) - 1].1.clone()
+            Self::Share(share) if share.splits.binary_search(&split).is_err() => {
+                format!("{UNNAMED_SPLIT}{split}")
             }
             Self::Files(plan) | Self::Share(Share { plan, .. }) => {
                 nth(plan, self.index_in_plan(split)).map_or_else(String::new, ToString::to_string)

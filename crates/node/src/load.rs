@@ -86,6 +86,7 @@ pub async fn load(
         Some(fault) = fault.recv() => Err(fault),
         fault = &mut scratch_fault => Err(fault),
         fault = report_usage(writer.clone(), order.peers.members.len()) => Err(fault),
+        never = writer.splits.seal_in_time() => never,
         never = hindrances, if reads_files(&order) => never,
         loaded = work => {
             loaded.map_err(|fault| scratch_fault.now_or_never().unwrap_or(fault))

@@ -240,8 +240,8 @@ pub enum Event {
     HeldUp(Option<SilentMount>),
     /// What a user's load has taken on this node, [rounded down](crate::Allowance::round_down).
     Used(Usage),
-    /// A split that the node has read is fsynced at these nodes.
-    SplitStored(crate::StoredSplit, Vec<Address>),
+    /// The splits of one object, which the node has read, are fsynced at these nodes.
+    SplitsStored(Vec<crate::StoredSplit>, Vec<Address>),
     /// From now on a pass takes no more than so many bytes on any member, and all have freed the rest. Only rank 0 says.
     Needs(u64),
     /// Some replicas have synced more of what the node stores. It comes before the event that lets that be committed.

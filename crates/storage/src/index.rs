@@ -9,6 +9,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use itertools::Itertools;
+
 use crate::pack::PackId;
 use crate::table::SortedTable;
 use crate::withheld::Withheld;
@@ -17,9 +19,8 @@ use crate::{BlobId, Holding, Kind, Object, Stock};
 #[derive(Default)]
 pub(crate) struct Index {
     packs: BTreeMap<PackId, Summary>,
-    /// For each pack and each kind of object in it, the last object and then the first. Keyed so, a search for a
-    /// recent object passes over few packs.
-    ranges: BTreeMap<(Object, PackId), Object>,
+    /// Each pack under the [key](key_of) of every object that it was written with.
+    by_key: BTreeSet<(Object, PackId)>,
     /// Shards with blobs that are not yet durable or were damaged. They are listed because they take space, and
     /// what is never listed is never deleted.
     begun: BTreeSet<(Object, u32)>,
@@ -29,10 +30,16 @@ pub(crate) struct Index {
     generation: u64,
 }
 
+/// The outputs of a pass are many and lie together, so the first stands for all.
+fn key_of(object: Object) -> Object {
+    if object.kind == Kind::Output { Object { number: 0, ..object } } else { object }
+}
+
 /// One pack.
 pub(crate) struct Summary {
     /// Its live blobs.
     pub stock: Arc<Stock>,
+    keys: Box<[Object]>,
     pub live_blobs: usize,
     pub live_bytes: u64,
     written_bytes: u64,
@@ -88,6 +95,7 @@ impl Index {
     pub fn add(&mut self, pack: PackId, table: &SortedTable) {
         let mut summary = Summary {
             stock: Arc::default(),
+            keys: table.entries.iter().map(|(id, _)| key_of(id.object)).dedup().collect(),
             live_blobs: table.entries.len(),
             live_bytes: 0,
             written_bytes: table.written_bytes,
@@ -99,10 +107,7 @@ impl Index {
         for holding in summary.stock.holdings() {
             self.begun.remove(&(holding.object, holding.shard));
         }
-        for of_one_kind in table.entries.chunk_by(|(a, _), (b, _)| a.object.kind == b.object.kind) {
-            let (last, _) = of_one_kind[of_one_kind.len() - 1];
-            self.ranges.insert((last.object, pack), of_one_kind[0].0.object);
-        }
+        self.by_key.extend(summary.keys.iter().map(|&key| (key, pack)));
         self.packs.insert(pack, summary);
         self.generation += 1;
     }
@@ -172,8 +177,9 @@ impl Index {
     }
 
     pub fn remove(&mut self, pack: PackId) {
-        self.packs.remove(&pack);
-        self.ranges.retain(|&(_, other), _| other != pack);
+        for key in self.packs.remove(&pack).into_iter().flat_map(|summary| summary.keys) {
+            self.by_key.remove(&(key, pack));
+        }
     }
 
     pub fn generation(&self) -> u64 {
@@ -202,13 +208,14 @@ impl Index {
 
     /// The packs that have a live blob of an object.
     pub fn packs_of(&self, object: Object) -> impl Iterator<Item = (PackId, &Summary)> {
-        let later = self
-            .ranges
-            .range((object, PackId(0))..)
-            .take_while(move |((last, _), _)| last.kind == object.kind);
-        let covering = later.filter(move |&(_, &first)| first <= object);
-        let packs = covering.map(|(&(_, pack), _)| (pack, &self.packs[&pack]));
+        let packs = self.candidates(object).map(|pack| (pack, &self.packs[&pack]));
         packs.filter(move |(_, summary)| !summary.stock.shards_of(object).is_empty())
+    }
+
+    /// The packs that a search for an object looks at.
+    fn candidates(&self, object: Object) -> impl Iterator<Item = PackId> {
+        let key = key_of(object);
+        self.by_key.range((key, PackId(0))..=(key, PackId(u64::MAX))).map(|&(_, pack)| pack)
     }
 
     /// The packs that have a live piece of one shard.
@@ -238,5 +245,35 @@ impl Index {
             summary.withheld.blobs.retain(|id| keep(id.object, id.shard));
         }
         self.begun.retain(|&(object, shard)| keep(object, shard));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Extent;
+
+    #[test]
+    fn a_search_looks_only_at_the_packs_of_its_object_or_pass() {
+        let objects = |number| {
+            [
+                Object { kind: Kind::Snapshot, run: 1, number },
+                Object { kind: Kind::Output, run: number, number: 3 },
+            ]
+        };
+        let extent = Extent { offset: 0, size: 1, checksum: 0 };
+        let mut index = Index::default();
+        for number in 0..1000 {
+            index.add(
+                PackId(number),
+                &SortedTable::new(objects(number).map(|it| (it.blob(0, 0), extent)).into()),
+            );
+        }
+        for sought in objects(7) {
+            assert!(index.candidates(sought).eq([PackId(7)]));
+            assert!(index.packs_of_shard(sought, 0).eq([PackId(7)]));
+        }
+        (0..1000).for_each(|number| index.remove(PackId(number)));
+        assert!(index.by_key.is_empty());
     }
 }

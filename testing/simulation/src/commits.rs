@@ -60,9 +60,12 @@ fn objects_in(contents: &Contents) -> Result<BTreeMap<Object, Vec<u32>>> {
     let mut shards_of = BTreeMap::new();
     for snapshot in table("snapshot")? {
         let shape: Snapshot = from_value(snapshot["shape"].clone())?;
-        let splits: Option<Vec<StoredSplit>> = from_value(snapshot["splits"].clone())?;
         objects.extend(shape.objects());
-        objects.extend(splits.iter().flatten().map(|split| (split.object(), vec![split.pieces])));
+        for splits in snapshot["splits"].as_array().into_iter().flatten() {
+            let (run, first) = from_value(splits["stored_as"].clone())?;
+            objects
+                .insert(StoredSplit::empty(run, first).object(), vec![from_value(splits["pieces"].clone())?]);
+        }
         shards_of.insert(shape.id, shape.shards.len());
     }
     let checkpoints = table("checkpoint")?;

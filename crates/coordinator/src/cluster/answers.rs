@@ -107,7 +107,7 @@ impl Cluster {
                 if let Ok(answer) = &allowed
                     && !self.replication.lists(output)
                 {
-                    self.replication.add_output(output, snapshot, &answer.pieces, durable.holders(output));
+                    self.replication.add_output(output, snapshot, answer, durable.holders(output));
                 }
                 match allowed {
                     Ok(answer) if share.is_whole() => self.end_job(job, End::Done(output, answer)),

@@ -21,8 +21,8 @@ impl Cluster {
         if let Event::Saved(bytes) = event {
             return self.activity.note_saved(run, bytes);
         }
-        if let Event::SplitStored(split, holders) = &event {
-            return self.note_stored_split(run, *split, holders);
+        if let Event::SplitsStored(splits, holders) = &event {
+            return self.note_stored_splits(run, splits, holders);
         }
         if let Event::Unsound(holder, object) = &event {
             return self.note_unsound_copy(holder, *object);

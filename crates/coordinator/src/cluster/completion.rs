@@ -66,7 +66,7 @@ impl Cluster {
             && self.has_inherited_segments(key);
         let record = self.loads[key].snapshot(stored.id, &stored.summary, self.cx.now());
         let mut copies = self.earlier_copies(key, group.nodes());
-        if !is_at_hand || self.loads[key].splits.iter().ne(record.splits.iter().copied()) {
+        if !is_at_hand || self.loads[key].splits.iter().ne(record.splits.iter()) {
             self.forget_stored_snapshot(key);
             return false;
         }

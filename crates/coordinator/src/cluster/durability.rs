@@ -143,7 +143,7 @@ impl Cluster {
             Work::Sum(id) => vec![self.tables.jobs[*id].snapshot.ids()],
             Work::Load(key) if attempt.is_complete() => {
                 let load = &self.loads[key];
-                load.splits.iter().map(|it| it.object()).chain(load.offered.objects()).collect()
+                load.splits.objects().map(|it| it.object()).chain(load.offered.objects()).collect()
             }
             _ => Vec::new(),
         };

@@ -144,7 +144,8 @@ impl Cluster {
                     Fault::OverQuota(_) => ErrorKind::OverQuota,
                     _ => ErrorKind::Refused,
                 };
-                self.fail_load(&key, kind.because(fault));
+                let reason = self.loads[&key].source.name_file_in(&fault.to_string());
+                self.fail_load(&key, kind.because(reason));
             }
             Work::Layout(snapshot) => self.fail_build(snapshot, &fault.to_string()),
             Work::Pass(id) => self.fail_pass(id, &fault.to_string()),

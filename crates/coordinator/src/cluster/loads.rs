@@ -195,7 +195,7 @@ impl Cluster {
         }
         self.release_segments(id);
         self.replication.note_removal(id, self.members.roster(), &mut self.cx);
-        self.release_splits(self.tables.snapshots[id].splits.clone());
+        self.release_splits(Vec::from_iter(self.tables.snapshots[id].splits.objects()));
         self.tables.snapshots.mark_removed(id, &mut self.cx);
         self.release_ids(id);
     }

@@ -395,16 +395,19 @@ impl Cluster {
         let left_splits = self.loads.left_splits.iter().flat_map(|record| &record.splits);
         left_splits.for_each(|(_, split)| self.replication.hold(split));
         for job in self.tables.jobs.all().flat_map(JobRecord::with_former) {
-            let pieces = job.output().map_or(&[][..], |(_, answer)| &answer.pieces);
-            job.stored_objects()
-                .for_each(|object| self.replication.add_output(object, job.snapshot, pieces, &[]));
+            for object in job.stored_objects() {
+                match job.output() {
+                    Some((_, answer)) => self.replication.add_output(object, job.snapshot, answer, &[]),
+                    None => self.replication.add(object, job.snapshot, &[]),
+                }
+            }
         }
     }
 
     /// Puts each share of a job that has yet to be computed back in its stored pass, or else in the queue. Another build
     /// may have accepted it, so it is rehearsed again.
     fn reopen_work(&mut self, stored_passes: Vec<PassRecord>) {
-        for job in self.tables.jobs.open().filter(|job| job.line.lists_sources()) {
+        for job in self.tables.jobs.open() {
             self.parsed.keep(job.id, &job.line.parse());
         }
         // The lines of the jobs that they use are parsed now too, before anybody waits for this leader.

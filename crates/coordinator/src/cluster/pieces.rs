@@ -115,8 +115,8 @@ impl Cluster {
         self.runs.abandon(&Work::Sum(id), self.members.roster(), &mut self.cx);
         let terms: Vec<_> = self.tables.jobs[id].terms().collect();
         let output = run.output(0);
-        self.replication.add(output, self.tables.jobs[id].snapshot, durable.holders(output));
         let answer = self.tables.jobs.take_answer_of_pieces(id);
+        self.replication.add_output(output, self.tables.jobs[id].snapshot, &answer, durable.holders(output));
         self.end_job(id, End::Done(output, answer));
         terms.into_iter().for_each(|term| self.release_output(term));
         self.members.note_commit(attempt.group.nodes());

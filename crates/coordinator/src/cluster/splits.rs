@@ -2,7 +2,7 @@
 //!
 //! A load holds a split from the moment that a node reports it stored, and soon has it written in the catalogue. Each attempt
 //! begins with those that its load holds, that the last leader's load left, and that the snapshot of `--like` has of the
-//! same files. Their replicas make sure of their copies before the attempt ends. A split is deleted when nothing holds it.
+//! same files. Their replicas make sure of their copies before the attempt ends. An object is deleted when nothing holds a split of it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -18,16 +18,13 @@ use crate::tables::records::{Record, SplitsRecord};
 
 impl Cluster {
     /// A report of an attempt that has been stopped does not count, since its objects may have been swept.
-    pub(super) fn note_stored_split(&mut self, run: RunId, split: StoredSplit, holders: &[Address]) {
+    pub(super) fn note_stored_splits(&mut self, run: RunId, stored: &[StoredSplit], holders: &[Address]) {
         let Some(Work::Load(key)) = self.runs.get(run).map(|attempt| &attempt.work) else { return };
-        let splits = &mut self.loads.get_mut(key).splits;
-        let identity = splits.identities.get(split.split as usize).copied().flatten();
-        let replaced = splits.stored.insert(split.split, (identity, split));
-        splits.unrecorded.extend(identity.zip(Some(split)));
+        let [gained, replaced] = self.loads.get_mut(key).splits.note_stored(stored);
         let holders = Vec::from_iter(holders.iter().flat_map(|address| self.members.roster().at(address)));
-        self.replication.hold(&split);
-        self.replication.add_copies(&split, &holders);
-        self.release_splits(replaced.map(|(_, split)| split));
+        gained.iter().for_each(|split| self.replication.hold(split));
+        stored.first().inspect(|split| self.replication.add_copies(split, &holders));
+        self.release_splits(replaced);
     }
 
     /// Writes down the splits that loads have stored since the last call.
@@ -49,7 +46,7 @@ impl Cluster {
         self.adopt_splits(key);
         let Self { replication, members, loads, .. } = self;
         let nodes = BTreeSet::from_iter(nodes);
-        let objects = loads[key].splits.iter().map(|split| split.object());
+        let objects = loads[key].splits.objects().map(|split| split.object());
         let mut placed = BTreeMap::from_iter(objects.map(|it| (it, replication.split_replicas(it, members))));
         // Repair sees to the copies of the spares, and of the nodes that only store.
         placed.values_mut().for_each(|replicas| replicas.retain(|node| nodes.contains(node)));
@@ -61,7 +58,7 @@ impl Cluster {
         };
         let splits = &mut loads.get_mut(key).splits;
         let useless = splits.take_useless(|split| !sources(split).is_empty());
-        splits.inherited = splits.iter().map(|split| (split, replicas(&split))).collect();
+        splits.inherited = splits.objects().map(|split| (split, replicas(&split))).collect();
         let mut copies = BTreeMap::<_, Vec<_>>::new();
         for (split, replicas) in &splits.inherited {
             let want =
@@ -103,13 +100,11 @@ impl Cluster {
         }
     }
 
-    /// Has a load forget its splits, and returns them. They are still held.
+    /// Has a load forget its splits, and returns one of each object. They are still held.
     pub(super) fn take_splits_of_load(&mut self, key: &LoadKey) -> Vec<StoredSplit> {
         let splits = &mut self.loads.get_mut(key).splits;
         splits.records.drain(..).for_each(|record| self.cx.write(record.delete()));
-        splits.unrecorded.clear();
-        splits.inherited.clear();
-        std::mem::take(&mut splits.stored).into_values().map(|(_, split)| split).collect()
+        splits.take_all()
     }
 
     pub(super) fn release_splits_of_load(&mut self, key: &LoadKey) {
@@ -135,7 +130,9 @@ impl Cluster {
     /// Gives up what the last leader's loads left, once no client will ask for those again. Whatever is lost of a load that is
     /// not running goes at once, since nobody should wait for its repair.
     pub(super) fn release_idle_splits(&mut self) {
-        if !self.members.is_assembled() {
+        let is_too_late = self.loads.new_term.is_none();
+        let has_expired = is_too_late && !self.loads.left_splits.is_empty();
+        if !self.members.is_assembled() || !(has_expired || self.replication.lacks_any_split()) {
             return;
         }
         let waiting = self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_none());
@@ -144,9 +141,11 @@ impl Cluster {
         let is_lost = |split: &StoredSplit| replication.is_lost(split.object(), members);
         let mut idle = Vec::new();
         for key in waiting {
-            idle.extend(loads.get_mut(&key).splits.take_useless(|split| !is_lost(split)));
+            let splits = &mut loads.get_mut(&key).splits;
+            if splits.objects().any(|split| is_lost(&split)) {
+                idle.extend(splits.take_useless(|split| !is_lost(split)));
+            }
         }
-        let is_too_late = loads.new_term.is_none();
         for record in &mut loads.left_splits {
             let given_up = record.splits.extract_if(.., |(_, split)| is_too_late || is_lost(split));
             idle.extend(given_up.map(|(_, split)| split));

@@ -59,8 +59,8 @@ impl Cluster {
     fn splits(&self, id: RunId, numbers: &[usize]) -> Option<Vec<HeldSplit>> {
         let committed = &self.tables.snapshots.get(id)?.splits;
         let split = |number: u32| match self.loads.previewed_as(id) {
-            Some(load) => load.splits.stored.get(&number).map(|&(_, split)| split),
-            None => Some(committed[committed.binary_search_by_key(&number, |it| it.split).ok()?]),
+            Some(load) => load.splits.get(number),
+            None => committed.get(number),
         };
         numbers.iter().map(|&number| Some(self.with_holders(split(number as u32)?))).collect()
     }

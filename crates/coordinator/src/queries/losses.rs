@@ -22,7 +22,7 @@ impl View<'_> {
             return format!("both copies of a shard of snapshot {name} are damaged, and are being joined");
         }
         let loss = format!("both copies of a shard of snapshot {name} are lost or down");
-        if let Some(wait) = self.describe_wait(self.replication.objects_of(snapshot)) {
+        if let Some(wait) = self.describe_wait(self.replication.missing_of(snapshot)) {
             return format!("{loss}; {wait}, or load {name} again");
         }
         let withheld = self.members.withholder_of(snapshot.ids()).map_or_else(String::new, |id| {
@@ -122,7 +122,7 @@ pub fn losses(view: View, names: &[String]) -> Result<Losses> {
         is_lost
     };
     let listed = view.tables.snapshots.listed();
-    let snapshots = Vec::from_iter(listed.filter(|it| is_lost(&mut view.replication.objects_of(it.id()))));
+    let snapshots = Vec::from_iter(listed.filter(|it| is_lost(&mut view.replication.missing_of(it.id()))));
     let jobs = &view.tables.jobs;
     let lost_results = jobs.all().filter(|job| is_lost(&mut job.with_former().flat_map(results::objects)));
     let lost_results = Vec::from_iter(lost_results.map(|job| job.id));

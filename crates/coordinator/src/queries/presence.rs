@@ -1,5 +1,7 @@
 //! Whether stored data is here, away or gone. Every decision to wait, to fail or to delete for want of a copy asks this.
 
+use std::cell::LazyCell;
+
 use phantom_api::ErrorKind;
 use phantom_protocol::RunId;
 use phantom_storage::Object;
@@ -35,20 +37,20 @@ impl Presence {
 
 impl View<'_> {
     pub fn presence_of(self, snapshot: RunId) -> Presence {
-        self.presence(&mut Survey::default(), self.replication.objects_of(snapshot))
+        self.presence(&mut Survey::default(), self.replication.missing_of(snapshot))
     }
 
     pub fn presence(self, survey: &mut Survey, objects: impl IntoIterator<Item = Object>) -> Presence {
         let Self { replication, members, .. } = self;
+        let awaited = LazyCell::new(|| members.awaited_nodes());
+        let down = LazyCell::new(|| Vec::from_iter(members.roster().down()));
         let of_missing = |object| {
-            let mut may_be_on =
-                |nodes: Vec<_>| survey.is_on(replication, [object], &nodes, Evidence::Possible);
+            let mut may_be_on = |nodes: &[_]| survey.is_on(replication, [object], nodes, Evidence::Possible);
             if !replication.is_lost(object, members) {
                 Presence::Imminent
-            } else if may_be_on(members.awaited_nodes()) {
+            } else if may_be_on(&awaited) {
                 Presence::Away
-            } else if may_be_on(members.roster().down().collect()) || members.withholder_of(object).is_some()
-            {
+            } else if may_be_on(&down) || members.withholder_of(object).is_some() {
                 Presence::Overdue
             } else {
                 Presence::Gone

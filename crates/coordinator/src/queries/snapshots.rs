@@ -311,7 +311,7 @@ pub fn check_may_replace(
 /// The refusal of a load that would make another snapshot than the one that has its name.
 pub fn name_is_taken(view: View, snapshot: &SnapshotRecord, difference: &str) -> api::Error {
     let down = Vec::from_iter(view.members.roster().down());
-    let holders = view.possible_holders(view.replication.objects_of(snapshot.id()), &down);
+    let holders = view.possible_holders(view.replication.missing_of(snapshot.id()), &down);
     let absence = holders.map_or_else(String::new, |machines| {
         format!(". It may come back with {machines}; if they are gone for good, run `phantom give-up`")
     });

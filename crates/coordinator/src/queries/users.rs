@@ -159,7 +159,7 @@ fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
     };
     let mut counted = BTreeSet::new();
     let loaded = view.tables.snapshots.iter().filter(is_theirs).map(|snapshot| {
-        let splits = snapshot.splits.iter().map(|split| (split.object(), split.bytes));
+        let splits = snapshot.splits.objects().map(|split| (split.object(), split.bytes));
         let segments = snapshot.segments().map(|segment| (segment.id.objects()[0], segment.bytes));
         let shared = splits.chain(segments).filter(|&(object, _)| !counted.insert(object));
         snapshot.bytes_kept().saturating_sub(shared.map(|(_, bytes)| bytes).sum())

@@ -25,7 +25,7 @@ pub struct Arrangement {
 }
 
 /// Is equal for objects that share an arrangement. It means nothing once that has been dropped.
-pub type ArrangementId = *const Arrangement;
+pub type ArrangementId = usize;
 
 impl Arrangement {
     /// That of an object which is whole at `holders`.
@@ -67,7 +67,7 @@ impl Arrangement {
     }
 
     pub fn id(&self) -> ArrangementId {
-        self
+        std::ptr::from_ref(self).addr()
     }
 
     /// The nodes with a whole copy of each shard.

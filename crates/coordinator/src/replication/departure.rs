@@ -40,14 +40,9 @@ pub fn family_of(object: Object, entry: &Entry) -> Object {
 }
 
 impl Departure {
-    pub fn new(
-        node: NodeId,
-        entries: &BTreeMap<Object, Entry>,
-        at: CommitCount,
-        was_withholding: bool,
-    ) -> Self {
+    pub fn new(node: NodeId, entries: &[(Object, &Entry)], at: CommitCount, was_withholding: bool) -> Self {
         let mut arrangements = BTreeMap::<_, BTreeMap<_, _>>::new();
-        for (&object, entry) in entries {
+        for &(object, entry) in entries {
             let of_family = arrangements.entry(family_of(object, entry)).or_default();
             of_family.insert((entry.arrangement.id(), object.kind == Kind::Checkpoint), &entry.arrangement);
         }

@@ -9,6 +9,7 @@ mod arrangement;
 mod departure;
 mod entry;
 mod inventory;
+mod lookups;
 mod repair;
 mod segments;
 mod shared;
@@ -20,13 +21,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use phantom_format::graph::Series;
-use phantom_protocol::{Fault, Haste, Order, RunId, StoredSplit};
-use phantom_storage::{Kind, Object, Stock};
+use phantom_protocol::{Answer, Fault, Haste, Order, RunId};
+use phantom_storage::{Object, Stock};
 
 pub use self::departure::Evidence;
 use self::entry::{CommitCount, Entry};
 use self::inventory::Inventory;
-use self::repair::{PlannedTask, RepairPlan};
+use self::lookups::Tally;
+use self::repair::{PlannedTask, RepairPlan, is_body};
 use self::shared::{NO_SNAPSHOT, Shared};
 pub use self::survey::Survey;
 use self::unlisted::Unlisted;
@@ -38,6 +40,8 @@ use crate::tables::records::SnapshotRecord;
 
 /// How often a node lists its disk when nothing prompts it. That is what finds garbage.
 const LISTING_INTERVAL: Duration = Duration::from_secs(20);
+/// It is rarer if the listings of all nodes have so many objects that comparing them would keep the leader busy.
+const IDLE_PER_LISTED_OBJECT: Duration = Duration::from_micros(2);
 /// How long a node is left alone after a task that failed.
 const BACKOFF: Duration = Duration::from_secs(1);
 /// A round is followed by a pause for each of its steps, and for each object of each listing that it has asked for, so
@@ -78,8 +82,15 @@ struct Sharding {
     segment_bytes: Vec<(Object, u64)>,
     /// Where the shards belong on the present ring, once someone has asked.
     replicas: Option<Arc<ByShard>>,
-    /// The objects that its jobs read. Once it has been removed, that is only its ids.
+    /// The objects that its jobs read, ascending. Once it has been removed, that is only its ids.
     needed: Vec<Object>,
+}
+
+impl Sharding {
+    /// What one copy takes, without the splits.
+    fn bytes(&self) -> u64 {
+        self.own_bytes + self.segment_bytes.iter().map(|(_, bytes)| bytes).sum::<u64>()
+    }
 }
 
 struct Preview {
@@ -181,53 +192,49 @@ impl Replication {
     }
 
     pub fn lacks_shards(&self, snapshot: RunId) -> bool {
-        self.objects_of(snapshot).any(|object| self.is_missing(object))
+        self.missing_of(snapshot).next().is_some()
     }
 
     /// Whether a snapshot lacks shards, all of which repair may yet join from damaged copies.
     pub fn is_mending(&self, snapshot: RunId) -> bool {
-        let mut missing = self.objects_of(snapshot).filter(|&object| self.is_missing(object));
-        self.lacks_shards(snapshot) && missing.all(|object| self.inventory.may_be_joined(object))
+        self.lacks_shards(snapshot)
+            && self.missing_of(snapshot).all(|object| self.inventory.may_be_joined(object))
     }
 
     /// How many shards of snapshots and outputs are on too few machines, or in one rack while two are up.
     pub fn under_replicated(&self, members: &Membership) -> u64 {
         let mut survey = Survey::default();
-        let listed: u64 = self.unsettled_data().map(|entry| survey.short_shards(entry, members) as u64).sum();
-        listed + self.unlisted.count_unsettled() as u64
+        let listed = self.unsettled_data().map(|it| it.data * survey.short_shards(&it.arrangement, members));
+        (listed.sum::<usize>() + self.unlisted.count_unsettled()) as u64
     }
 
     /// Whether every shard of an object is whole on two machines now, and in two racks if two can store. After a
     /// report of damage to it, that is not known until the next listing.
     pub fn is_durable(&self, object: Object, members: &Membership) -> bool {
-        let is_spread = |entry: &Entry| entry.arrangement.is_spread(members);
-        let is_settled = self.inventory.is_settled(object);
-        self.inventory.get(object).is_some_and(|entry| is_settled || is_spread(entry))
+        self.inventory
+            .get(object)
+            .is_some_and(|entry| entry.is_settled || entry.arrangement.is_spread(members))
             && self.workers.values().all(|worker| !worker.spoilt.contains(&object))
     }
 
     /// Whether that holds of all snapshots and outputs, so that nothing is needed of a node that is down.
     pub fn is_all_durable(&self, members: &Membership) -> bool {
-        let mut seen = BTreeSet::new();
-        let mut distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
         self.workers.values().all(|worker| worker.spoilt.is_empty())
             && self.unlisted.count_unsettled() == 0
-            && distinct.all(|entry| entry.arrangement.is_spread(members))
+            && self.unsettled_data().all(|tally| tally.arrangement.is_spread(members))
     }
 
     /// Whether some shard of a snapshot or an output has a whole copy, and lacks the other.
     pub fn is_rebuilding(&self, members: &Membership) -> bool {
-        let mut seen = BTreeSet::new();
-        let distinct = self.unsettled_data().filter(|entry| seen.insert(entry.arrangement.id()));
-        distinct
-            .flat_map(|entry| entry.arrangement.whole())
+        self.unsettled_data()
+            .flat_map(|tally| tally.arrangement.whole())
             .any(|nodes| !nodes.is_empty() && !members.are_spread(&nodes))
             || self.unlisted.is_rebuilding()
     }
 
     /// Whether some shard of a snapshot or an output has no whole copy.
     pub fn is_anything_missing(&self) -> bool {
-        self.unsettled_data().any(|entry| !entry.arrangement.has_every_shard)
+        self.unsettled_data().any(|tally| !tally.arrangement.has_every_shard)
     }
 
     /// Whether a node has a copy of anything that is kept, or is at a task that may bring it one.
@@ -244,12 +251,9 @@ impl Replication {
         self.unlisted.depends_on(node)
     }
 
-    /// The snapshots and outputs whose copies may not be where they belong. No job needs origins, so those that are missing
-    /// hold up nothing.
-    fn unsettled_data(&self) -> impl Iterator<Item = &Entry> {
-        let data = self.inventory.unsettled().filter(|(object, _)| object.kind != Kind::Checkpoint);
-        data.filter(|(object, it)| it.arrangement.has_every_shard || *object != it.snapshot.origins())
-            .map(|(_, it)| it)
+    /// The snapshots and outputs whose copies may not be where they belong.
+    fn unsettled_data(&self) -> impl Iterator<Item = &Tally> {
+        self.inventory.unsettled().filter(|tally| tally.data > 0)
     }
 
     /// Whether some node is fetching copies, which takes memory there and at their holders.
@@ -276,16 +280,17 @@ impl Replication {
         self.hold_segments(record, &holders);
         for (object, pieces) in record.series() {
             if (object == id.ids() || !record.removed) && !self.segment_listers.contains_key(&object) {
-                self.inventory.insert(object, id, pieces.into(), holders(object));
+                self.inventory.insert(object, id, pieces.into(), None, holders(object));
             }
         }
-        record.splits.iter().for_each(|split| self.hold(split));
+        record.splits.objects().for_each(|split| self.hold(&split));
         let mut needed = if record.removed { vec![id.ids()] } else { record.shape.read_objects() };
-        needed.extend(record.splits.iter().map(StoredSplit::object));
+        needed.extend(record.splits.objects().map(|split| split.object()));
+        needed.sort();
         let single_pieces = vec![1; shards.len()].into();
         let segment_bytes = Vec::from_iter(record.segments().map(|it| (it.id.objects()[0], it.bytes)));
-        let shared = record.splits.iter().map(|split| split.bytes).chain(segment_bytes.iter().map(|it| it.1));
-        let own_bytes = record.bytes_kept().saturating_sub(shared.sum());
+        let shared = record.splits.bytes() + segment_bytes.iter().map(|it| it.1).sum::<u64>();
+        let own_bytes = record.bytes_kept().saturating_sub(shared);
         self.snapshots
             .insert(id, Sharding { single_pieces, own_bytes, segment_bytes, replicas: None, needed });
     }
@@ -312,15 +317,28 @@ impl Replication {
 
     /// Lists an output or a checkpoint on a snapshot, which is known to be whole at `holders`.
     pub fn add(&mut self, object: Object, snapshot: RunId, holders: &[Vec<NodeId>]) {
-        self.inventory.insert(object, snapshot, self.snapshots[&snapshot].single_pieces.clone(), holders);
+        self.inventory.insert(
+            object,
+            snapshot,
+            self.snapshots[&snapshot].single_pieces.clone(),
+            None,
+            holders,
+        );
     }
 
-    /// The same for an output that may have several [pieces](phantom_protocol::Answer::pieces) in a shard.
-    pub fn add_output(&mut self, object: Object, snapshot: RunId, pieces: &[u32], holders: &[Vec<NodeId>]) {
-        match pieces {
-            [] => self.add(object, snapshot, holders),
-            _ => self.inventory.insert(object, snapshot, pieces.into(), holders),
-        }
+    /// The same for the output of which this is the `answer`.
+    pub fn add_output(&mut self, object: Object, snapshot: RunId, answer: &Answer, holders: &[Vec<NodeId>]) {
+        let pieces = match &answer.pieces[..] {
+            [] => self.snapshots[&snapshot].single_pieces.clone(),
+            pieces => pieces.into(),
+        };
+        self.inventory.insert(
+            object,
+            snapshot,
+            pieces,
+            Some(answer.bytes).filter(|&bytes| bytes > 0),
+            holders,
+        );
     }
 
     /// Stops listing an object, and has its holders delete it once the catalogue no longer refers to it.
@@ -505,7 +523,7 @@ impl Replication {
         let mut listed_objects = 0;
         for (node, planned) in tasks {
             if listed_objects < LISTED_OBJECTS_PER_ROUND && self.assign(node, planned, roster, cx) {
-                listed_objects += self.inventory.count();
+                listed_objects += self.inventory.count_near(node);
             }
         }
         self.next_round_at = now + planning + PAUSE_PER_LISTED_OBJECT * listed_objects as u32;
@@ -581,7 +599,9 @@ impl Replication {
             self.replicas(snapshot, members)
         };
         let entry = self.inventory.get(object).expect("it is listed");
-        if plan.add(object, entry, &replicas, members) {
+        // No body is larger than its snapshot.
+        let of_snapshot = || self.snapshots.get(&snapshot).filter(|_| is_body(object)).map(Sharding::bytes);
+        if plan.add(object, entry, entry.bytes.or_else(of_snapshot), &replicas, members) {
             self.inventory.settle(object);
         }
     }
@@ -602,6 +622,8 @@ impl Replication {
     /// Says whether there was anything to order.
     fn assign(&mut self, node: NodeId, planned: PlannedTask, roster: &Roster, cx: &mut Context) -> bool {
         let PlannedTask { task, joining, .. } = planned;
+        let interval = LISTING_INTERVAL
+            .max(IDLE_PER_LISTED_OBJECT * self.inventory.count_near(node) as u32 * self.workers.len() as u32);
         let worker = self.workers.get_mut(&node).expect("the node is up");
         if task.drop.is_empty() && task.fetch.is_empty() && cx.now() < worker.next_listing_at {
             return false;
@@ -609,7 +631,7 @@ impl Replication {
         worker.busy_since = Some(self.inventory.commits());
         worker.sought = task.fetch.iter().map(|want| want.object).collect();
         worker.joining = joining;
-        worker.next_listing_at = cx.now() + LISTING_INTERVAL;
+        worker.next_listing_at = cx.now() + interval;
         self.inventory.remove_copies(node, &task.drop);
         let session = roster.session_of(node).expect("the node is up");
         if task.drop.is_empty() {

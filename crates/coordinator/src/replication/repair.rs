@@ -16,13 +16,19 @@ use crate::ids::NodeId;
 use crate::membership::{Membership, Standing};
 use crate::placement::ByShard;
 
-/// These bound how stale a task can grow while it is carried out.
-const FETCHES_PER_TASK: usize = 1024;
-const BODIES_PER_TASK: usize = 4;
+/// A task fetches about so many bytes of bodies, and as many of other objects. That bounds how stale it can grow while it is
+/// carried out. It ends with a listing of the whole disk, so it must not be much smaller.
+const BYTES_PER_TASK: u64 = 256 << 20;
+/// What a shard is taken to weigh at most, so that a task has as many as a node copies at once, and at least for each of its pieces.
+const MOST_WEIGHT: u64 = BYTES_PER_TASK / 4;
+const LEAST_WEIGHT_OF_A_PIECE: u64 = 32 << 10;
+/// And if its size is not known, unless it is a body's.
+const USUAL_WEIGHT: u64 = 256 << 10;
 /// A spare copy is dropped only after the replicas have read theirs back, which a missing copy must not wait for.
 /// A few are dropped all the same, in case room is what the disk lacks.
-const DROPS_PER_TASK: usize = 256;
 const DROPS_BESIDE_FETCHES: usize = 16;
+/// Otherwise a task may drop so many, whatever they weigh.
+const LEAST_DROPS_PER_TASK: usize = 256;
 
 /// How many objects and shards a round may look at.
 const STEPS_PER_ROUND: usize = 30_000;
@@ -30,8 +36,14 @@ const STEPS_PER_ROUND: usize = 30_000;
 const STEPS_TO_PLACE: usize = 4;
 
 /// Whether an object is a snapshot's topology and properties or its edge columns, which are far larger than anything else.
-fn is_body(object: Object) -> bool {
+pub fn is_body(object: Object) -> bool {
     object.kind == Kind::Snapshot && object != RunId(object.run).ids()
+}
+
+/// What a shard of so many `pieces` and `bytes` adds to a task.
+fn weight(object: Object, pieces: u32, bytes: Option<u64>) -> u64 {
+    let guess = if is_body(object) { MOST_WEIGHT } else { USUAL_WEIGHT };
+    bytes.unwrap_or(guess).max(u64::from(pieces) * LEAST_WEIGHT_OF_A_PIECE).min(MOST_WEIGHT)
 }
 
 /// A shard's replicas, with a node that sits out and has a `whole` copy in place of one that would have to fetch it. That
@@ -63,17 +75,19 @@ pub struct PlannedTask {
     pub too_fruitless: Option<u32>,
     /// Whether it fetches what a commit waits for. It then takes on nothing else, since a copy counts only when the task ends.
     is_urgent: bool,
+    /// The weight of what it fetches, of other objects and then of bodies, and of what it drops.
+    fetched: [u64; 2],
+    dropped: u64,
 }
 
 impl PlannedTask {
-    /// Bodies are planned after the other objects, so they are at the end of the list.
     fn can_fetch(&self, object: Object) -> bool {
-        let fetches = &self.task.fetch;
-        if is_body(object) {
-            fetches.iter().rev().take_while(|want| is_body(want.object)).count() < BODIES_PER_TASK
-        } else {
-            fetches.len() < FETCHES_PER_TASK
-        }
+        self.fetched[usize::from(is_body(object))] < BYTES_PER_TASK
+    }
+
+    fn fetch(&mut self, want: Want, bytes: Option<u64>) {
+        self.fetched[usize::from(is_body(want.object))] += weight(want.object, want.pieces, bytes);
+        self.task.fetch.push(want);
     }
 }
 
@@ -100,14 +114,23 @@ enum Action {
 /// What idle nodes can do for an arrangement. It is `None` if the copies are where they belong.
 type Remedies = Option<Rc<[Remedy]>>;
 
+/// An object whose copies are not where they belong.
+struct Misplaced {
+    object: Object,
+    /// How often it has been sought in vain.
+    fruitless_tasks: u32,
+    /// About how many bytes a shard of it has.
+    shard_bytes: Option<u64>,
+    remedies: Rc<[Remedy]>,
+}
+
 pub struct RepairPlan {
     tasks: BTreeMap<NodeId, PlannedTask>,
     /// What commits wait for.
     awaited: BTreeSet<Object>,
     /// Splits that lie together need not belong together, so the key has the replicas of the first shard too.
     remedies: BTreeMap<(RunId, ArrangementId, Vec<NodeId>), Remedies>,
-    /// Each with how often it has been sought in vain.
-    objects: Vec<(Object, u32, Rc<[Remedy]>)>,
+    objects: Vec<Misplaced>,
     unlisted: Vec<(NodeId, Want)>,
     steps: usize,
 }
@@ -149,8 +172,15 @@ impl RepairPlan {
         self.steps += shards * STEPS_TO_PLACE;
     }
 
-    /// Adds what would put one object's copies exactly at `replicas`. Says whether they are there already.
-    pub fn add(&mut self, object: Object, entry: &Entry, replicas: &ByShard, members: &Membership) -> bool {
+    /// Adds what would put one object's copies exactly at `replicas`, each of about so many `bytes`. Says whether they are there already.
+    pub fn add(
+        &mut self,
+        object: Object,
+        entry: &Entry,
+        bytes: Option<u64>,
+        replicas: &ByShard,
+        members: &Membership,
+    ) -> bool {
         let key = (entry.snapshot, entry.arrangement.id(), replicas.first().cloned().unwrap_or_default());
         let remedies = self.remedies.entry(key).or_insert_with(|| {
             self.steps += replicas.len();
@@ -159,7 +189,13 @@ impl RepairPlan {
         self.steps += 1;
         let Some(remedies) = remedies else { return true };
         self.steps += remedies.len();
-        self.objects.push((object, entry.fruitless_tasks, remedies.clone()));
+        let shard_bytes = bytes.map(|bytes| bytes / replicas.len().max(1) as u64);
+        self.objects.push(Misplaced {
+            object,
+            fruitless_tasks: entry.fruitless_tasks,
+            shard_bytes,
+            remedies: remedies.clone(),
+        });
         false
     }
 
@@ -174,9 +210,11 @@ impl RepairPlan {
         // Outputs and their ids have been acknowledged and are small, so they go before the bodies. What has been sought
         // in vain goes behind the rest, or what is beyond repair would fill every task for ever.
         let is_urgent = |object, fruitless_tasks| fruitless_tasks == 0 && self.awaited.contains(&object);
-        self.objects.sort_by_key(|&(object, tasks, _)| (!is_urgent(object, tasks), is_body(object), tasks));
+        self.objects.sort_by_key(|&Misplaced { object, fruitless_tasks: tasks, .. }| {
+            (!is_urgent(object, tasks), is_body(object), tasks)
+        });
         let mut salvage = Vec::new();
-        for &(object, fruitless_tasks, ref remedies) in &self.objects {
+        for &Misplaced { object, fruitless_tasks, shard_bytes, ref remedies } in &self.objects {
             for &Remedy { node, action, shard, pieces, ref holders } in remedies.iter() {
                 let planned = self.tasks.get_mut(&node).expect("the node is idle");
                 let want = || Want { object, shard, pieces, holders: holders.clone() };
@@ -184,11 +222,15 @@ impl RepairPlan {
                 let is_put_off = (planned.is_urgent && !is_urgent)
                     || planned.too_fruitless.is_some_and(|limit| fruitless_tasks >= limit);
                 match action {
-                    Action::Drop if planned.task.drop.len() < DROPS_PER_TASK => {
-                        planned.task.drop.push(want())
+                    Action::Drop
+                        if planned.task.drop.len() < LEAST_DROPS_PER_TASK
+                            || planned.dropped < BYTES_PER_TASK =>
+                    {
+                        planned.dropped += weight(object, pieces, shard_bytes);
+                        planned.task.drop.push(want());
                     }
                     Action::Copy | Action::Join if !is_put_off && planned.can_fetch(object) => {
-                        planned.task.fetch.push(want());
+                        planned.fetch(want(), shard_bytes);
                         planned.is_urgent |= is_urgent;
                         planned.joining.extend((action == Action::Join).then_some(object));
                     }
@@ -202,7 +244,7 @@ impl RepairPlan {
             if let Some(planned) =
                 self.tasks.get_mut(&node).filter(|it| !it.is_urgent && it.can_fetch(want.object))
             {
-                planned.task.fetch.push(want);
+                planned.fetch(want, None);
             }
         }
         for PlannedTask { task, .. } in self.tasks.values_mut().filter(|it| !it.task.fetch.is_empty()) {

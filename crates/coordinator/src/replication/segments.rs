@@ -19,7 +19,7 @@ impl Replication {
             if self.lists(object) {
                 self.inventory.unsettle(object);
             } else {
-                self.inventory.insert(object, RunId(object.run), pieces.into(), holders(object));
+                self.inventory.insert(object, RunId(object.run), pieces.into(), None, holders(object));
             }
         }
     }

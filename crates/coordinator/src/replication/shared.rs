@@ -1,4 +1,4 @@
-//! The objects that several snapshots and loads may list, which are stored splits. One stays for as long as any of them does.
+//! The objects that several snapshots and loads may list, which are those of stored splits. One stays for as long as any of them does.
 
 use phantom_protocol::{RunId, StoredSplit};
 use phantom_storage::Object;
@@ -7,6 +7,7 @@ use super::Replication;
 use crate::ids::NodeId;
 use crate::membership::Membership;
 use crate::placement::{self, Split};
+use crate::steps;
 
 /// Stands for the snapshot of a shared object, whose one shard lies beside those of none.
 pub(super) const NO_SNAPSHOT: RunId = RunId(u64::MAX);
@@ -21,16 +22,16 @@ pub(super) struct Shared {
 }
 
 impl Replication {
-    /// Notes that one more snapshot or load lists a split.
+    /// Notes that one more snapshot or load lists a split's object.
     pub fn hold(&mut self, split: &StoredSplit) {
         let unlisted = Shared { listers: 0, bytes: split.bytes, replicas: None };
         self.shared.entry(split.object()).or_insert(unlisted).listers += 1;
         if !self.lists(split.object()) {
-            self.inventory.insert(split.object(), NO_SNAPSHOT, [split.pieces].into(), &[]);
+            self.inventory.insert(split.object(), NO_SNAPSHOT, [split.pieces].into(), Some(split.bytes), &[]);
         }
     }
 
-    /// Undoes that. If nothing lists the split any more it returns true, and the caller must discard it.
+    /// Undoes that. If nothing lists the object any more it returns true, and the caller must discard it.
     pub fn release(&mut self, split: &StoredSplit) -> bool {
         let shared = self.shared.get_mut(&split.object()).expect("it was held");
         shared.listers -= 1;
@@ -43,7 +44,13 @@ impl Replication {
         if nodes.iter().any(|node| !holders.contains(node)) {
             holders.retain(|node| !nodes.contains(node));
             holders.extend(nodes.iter().filter(|node| self.workers.contains_key(node)));
-            self.inventory.insert(split.object(), NO_SNAPSHOT, [split.pieces].into(), &[holders]);
+            self.inventory.insert(
+                split.object(),
+                NO_SNAPSHOT,
+                [split.pieces].into(),
+                Some(split.bytes),
+                &[holders],
+            );
         }
     }
 
@@ -80,6 +87,19 @@ impl Replication {
     /// Every object that the jobs on a snapshot may need. Those that it lacks are not listed.
     pub fn objects_of(&self, snapshot: RunId) -> impl Iterator<Item = Object> {
         let needed = self.snapshots.get(&snapshot).map(|sharding| sharding.needed.iter().copied());
-        needed.into_iter().flatten()
+        steps::counted(needed.into_iter().flatten())
+    }
+
+    /// Those of them that are [missing](Self::is_missing). It takes no step for the others.
+    pub fn missing_of(&self, snapshot: RunId) -> impl Iterator<Item = Object> {
+        let needed = self.snapshots.get(&snapshot).map_or(&[][..], |sharding| &sharding.needed);
+        let range = needed.first().zip(needed.last()).map(|(&first, &last)| first..=last);
+        let missing = range.into_iter().flat_map(|range| self.inventory.missing(range));
+        missing.filter(|object| needed.binary_search(object).is_ok())
+    }
+
+    /// Whether any split is missing.
+    pub fn lacks_any_split(&self) -> bool {
+        self.inventory.missing(..).any(StoredSplit::names)
     }
 }

@@ -9,9 +9,8 @@ use phantom_protocol::RunId;
 use phantom_storage::Object;
 
 use super::Replication;
-use super::arrangement::ArrangementId;
+use super::arrangement::{Arrangement, ArrangementId};
 use super::departure::{Evidence, family_of};
-use super::entry::Entry;
 use crate::ids::NodeId;
 use crate::membership::{Membership, Roster, Standing};
 
@@ -59,10 +58,10 @@ impl Survey {
         let inventory = &replication.inventory;
         let entry = inventory.get(object)?;
         let later = absent.iter().copied().filter(|&node| inventory.may_have(node, entry)).collect();
-        let find = |(_, _, later, _): &Absence| {
+        let find = |(_, family, later, _): &Absence| {
             let mut holders = BTreeSet::new();
             for (shard, _) in (0..).zip(entry.arrangement.whole()).filter(|(_, nodes)| nodes.is_empty()) {
-                let has_it = |&&node: &&NodeId| inventory.has_shard(node, object, shard, evidence);
+                let has_it = |&&node: &&NodeId| inventory.has_shard(node, *family, shard, evidence);
                 let mut own = later.iter().filter(has_it).peekable();
                 own.peek()?;
                 holders.extend(own);
@@ -97,7 +96,7 @@ impl Survey {
     ) -> Vec<String> {
         let Some(entry) = replication.inventory.get(output) else { return Vec::new() };
         let mut departed = replication.inventory.departed_holders(output).peekable();
-        let still_count = departed.peek().is_some() && self.short_shards(entry, members) > 0;
+        let still_count = departed.peek().is_some() && self.short_shards(&entry.arrangement, members) > 0;
         let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
         let roster = members.roster();
         let is_down = |node| {
@@ -113,9 +112,9 @@ impl Survey {
     }
 
     /// How many of an object's shards are on too few machines, or in too few racks, whose disks answer.
-    pub(super) fn short_shards(&mut self, entry: &Entry, members: &Membership) -> usize {
-        let count = || entry.arrangement.whole().iter().filter(|nodes| members.are_short(nodes)).count();
-        *self.short_shards.entry(entry.arrangement.id()).or_insert_with(count)
+    pub(super) fn short_shards(&mut self, arrangement: &Arrangement, members: &Membership) -> usize {
+        let count = || arrangement.whole().iter().filter(|nodes| members.are_short(nodes)).count();
+        *self.short_shards.entry(arrangement.id()).or_insert_with(count)
     }
 }
 
@@ -123,13 +122,10 @@ impl Replication {
     /// The racks that have both copies of some shard of a snapshot, an output or a checkpoint.
     pub fn racks_with_both_copies(&self, members: &Membership) -> Vec<String> {
         let roster = members.roster();
-        let mut arrangements = BTreeMap::new();
         // While there is one rack, such copies are where they belong. Any settled object then stands for all.
         let settled = self.inventory.first_settled().filter(|_| !members.has_two_racks());
-        for entry in self.inventory.unsettled().map(|(_, entry)| entry).chain(settled) {
-            arrangements.insert(entry.arrangement.id(), &entry.arrangement);
-        }
-        let shards = arrangements.into_values().flat_map(|arrangement| arrangement.whole());
+        let unsettled = self.inventory.unsettled().map(|tally| &tally.arrangement);
+        let shards = unsettled.chain(settled.map(|entry| &entry.arrangement)).flat_map(|it| it.whole());
         let confined =
             shards.filter(|nodes| roster.count_racks(nodes) == 1 && roster.count_machines(nodes) > 1);
         let racks = confined.filter_map(|nodes| roster.process(nodes[0]).rack.as_ref());

@@ -148,7 +148,7 @@ impl Snapshots {
     pub fn mark_removed(&mut self, id: RunId, cx: &mut Context) {
         let record = self.records.get_mut(&id).expect("the snapshot exists");
         record.removed = true;
-        record.splits.clear();
+        record.splits = Default::default();
         record.inherited.clear();
         Arc::make_mut(&mut record.shape).inherited.clear();
         record.origins.clear();

@@ -396,7 +396,7 @@ impl Load {
             }),
             inherited,
             was_hurried: summary.was_hurried,
-            split_identities: self.splits.stored.values().map(|&(identity, _)| identity).collect(),
+            split_identities: self.splits.stored_identities().collect(),
         }
     }
 }

@@ -1,7 +1,7 @@
-//! The open jobs that list sources, as they were read before they reached the leader's lock.
+//! The open jobs, as they were read before they reached the leader's lock.
 //!
 //! A job is queued again when it is split, when its snapshot has been loaded, and after some faults. Parsing millions
-//! of sources each time would stall the leader. What is kept here shares its sources with the queue and the passes.
+//! of sources or thousands of values each time would stall the leader. What is kept here shares those with the queue and the passes.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +18,7 @@ pub struct Parsed {
 impl Parsed {
     /// The job must not be bound to any results yet.
     pub fn keep(&mut self, id: JobId, job: &Result<Job, String>) {
-        self.jobs.extend(job.iter().filter(|job| job.sources.is_some()).map(|job| (id, job.clone())));
+        self.jobs.extend(job.iter().map(|job| (id, job.clone())));
     }
 
     /// The job as its user wrote it.

@@ -7,6 +7,7 @@ mod edge_query;
 mod float_sum;
 mod measure;
 mod numbers;
+mod params;
 mod purpose;
 mod rounding;
 mod share;
@@ -27,6 +28,7 @@ pub use edge_query::{EdgeQuery, Wanted};
 pub use float_sum::FloatSum;
 pub use measure::{End, Measure, Measured, OverRows};
 pub use numbers::{Cell, Number, Numbers, Units};
+pub use params::Params;
 pub use purpose::Purpose;
 pub use share::Share;
 pub use sources::SourceList;
@@ -121,7 +123,7 @@ pub struct Job {
     pub rows_per_hundred_edges: Option<u64>,
     /// Every other field of the line.
     #[serde(flatten)]
-    pub params: serde_json::Map<String, serde_json::Value>,
+    pub params: Params,
 }
 
 impl Job {

@@ -1,4 +1,4 @@
-//! Stores each of this node's splits of the vertex table as an object of its own, with its rows in the input's order.
+//! Stores each of this node's splits of the vertex table, with its rows in the input's order.
 //!
 //! Columns that can stay in the input's own pages go first. The others are then decoded together: those of a text file or a
 //! generator, and any that might have a value to refuse.

@@ -69,7 +69,7 @@ pub(crate) fn solve_on<'g>(subgraph: &Subgraph<'g>, job: &Job, used: &Used) -> R
 
 /// Reads `sources` with the other parameters, so that it too is refused where it does not belong.
 pub(crate) fn parameters<P: DeserializeOwned>(job: &Job) -> Result<P> {
-    let mut fields = job.params.clone();
+    let mut fields = (*job.params).clone();
     if let Some(sources) = &job.sources {
         fields.insert("sources".to_owned(), serde_json::to_value(sources)?);
     }

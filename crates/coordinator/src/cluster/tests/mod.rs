@@ -73,6 +73,7 @@ mod setbacks;
 mod shares;
 mod silence;
 mod sitting_out;
+mod sizes;
 mod slow;
 mod sources;
 mod splits;

@@ -18,7 +18,7 @@ impl Rig {
         let split = StoredSplit { pieces: 2, bytes: 500, ..StoredSplit::empty(run, 0) };
         let route = Route { shard: 0, ..orders[&0].routes[0].clone() };
         self.store(split.object(), 0b11, std::slice::from_ref(&route));
-        self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas().unwrap().to_vec())));
+        self.tell(0, Report::Run(run, Event::SplitsStored(vec![split], route.replicas().unwrap().to_vec())));
         self.wait(1);
         split.object()
     }
@@ -320,7 +320,7 @@ impl Rig {
         let route = Route { shard: 0, ..route.unwrap().clone() };
         let split = StoredSplit { pieces: 2, bytes: 500, ..StoredSplit::empty(run, 0) };
         self.store(split.object(), 0b11, std::slice::from_ref(&route));
-        self.tell(0, Report::Run(run, Event::SplitStored(split, route.replicas().unwrap().to_vec())));
+        self.tell(0, Report::Run(run, Event::SplitsStored(vec![split], route.replicas().unwrap().to_vec())));
         self.end_attempt();
         (split.object(), spare)
     }

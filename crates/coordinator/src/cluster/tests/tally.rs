@@ -9,12 +9,20 @@ use serde::Deserialize;
 thread_local! {
     /// How often this test's leader has asked whether jobs can share a pass.
     pub static QUESTIONS: Cell<usize> = const { Cell::new(0) };
+    /// And how often it has read a job's team.
+    pub static READINGS: Cell<usize> = const { Cell::new(0) };
+}
+
+fn counting<'de, D: serde::Deserializer<'de>>(team: D) -> std::result::Result<Option<u32>, D::Error> {
+    READINGS.set(READINGS.get() + 1);
+    Option::deserialize(team)
 }
 
 /// Jobs of one `team` share a pass, and one that has sources can be split. A pass has up to `JOBS` of them,
 /// and runs `LANES` of their sources at once. No pretended node runs it.
 #[derive(Deserialize)]
 pub struct Tally<const JOBS: usize, const LANES: usize> {
+    #[serde(default, deserialize_with = "counting")]
     team: Option<u32>,
     /// The sweeps of each source, if not one.
     length: Option<f64>,

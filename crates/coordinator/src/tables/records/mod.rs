@@ -8,6 +8,7 @@ mod nodes;
 mod passes;
 mod requests;
 mod snapshots;
+mod splits;
 
 use std::fmt::Display;
 

@@ -9,6 +9,7 @@ use phantom_protocol::{RunId, SegmentId, Snapshot, StoredSplit};
 use phantom_storage::Object;
 use serde::{Deserialize, Serialize};
 
+use super::splits::SplitList;
 use super::{BatchRecord, JobRecord};
 use crate::fingerprint::Fingerprint;
 use crate::ids::Name;
@@ -51,9 +52,9 @@ pub struct SnapshotRecord {
     /// What a later load needs to keep its placement, if it has one.
     #[serde(default)]
     pub placement: Option<phantom_ingest::PlacementRecord>,
-    /// What is stored of the splits of its vertex table, ascending. Other snapshots may list the same objects.
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
-    pub splits: Vec<StoredSplit>,
+    /// What is stored of the splits of its vertex table. Other snapshots may list the same objects.
+    #[serde(default, skip_serializing_if = "SplitList::is_empty")]
+    pub splits: SplitList,
     /// That of each of those.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub split_identities: Vec<Option<Identity>>,
@@ -150,7 +151,7 @@ impl SnapshotRecord {
         let Self { shape, graph, inherited, splits, .. } = self;
         let id = shape.segments().last().expect("it has its own");
         let blocks = shape.objects().find(|&(object, _)| object == id.objects()[0]);
-        let others = inherited.iter().map(|it| it.bytes).chain(splits.iter().map(|it| it.bytes)).sum::<u64>();
+        let others = inherited.iter().map(|it| it.bytes).sum::<u64>() + splits.bytes();
         let unshared = self.unshared_bytes.unwrap_or(self.id_bytes * shape.shards.len() as u64);
         SegmentRecord {
             id,
