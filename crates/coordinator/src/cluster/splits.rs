@@ -15,6 +15,7 @@ use crate::ids::{LoadKey, NodeId};
 use crate::like;
 use crate::runs::Work;
 use crate::tables::records::{Record, SplitsRecord};
+use crate::work::Load;
 
 impl Cluster {
     /// A report of an attempt that has been stopped does not count, since its objects may have been swept.
@@ -82,10 +83,13 @@ impl Cluster {
         self.release_splits(left.into_iter().map(|(_, split)| split));
     }
 
-    /// The splits and the segments that running attempts have inherited. Each split has its load's haste.
+    /// The splits and the segments that running attempts have inherited. Each split has its load's haste. A load that has
+    /// put off its copies goes on doing so between two attempts.
     pub(super) fn objects_in_use(&self) -> BTreeMap<Object, Haste> {
         let mut in_use = BTreeMap::new();
-        for load in self.loads.iter().filter(|load| self.view().attempt_at_load(load).is_some()) {
+        let counts =
+            |load: &&Load| load.haste() >= Haste::CopiesLast || self.view().attempt_at_load(load).is_some();
+        for load in self.loads.iter().filter(counts) {
             in_use.extend(load.splits.inherited.iter().map(|(split, _)| (split.object(), load.haste())));
             in_use.extend(load.offered.objects().map(|object| (object, Haste::None)));
         }

@@ -11,10 +11,25 @@ use crate::ids::NodeId;
 use crate::membership::Membership;
 use crate::placement::{self, ByShard, Ring};
 
+/// A bit for each node. A round of the scheduler may compare every pass's group with every other's.
+pub struct NodeSet(Vec<u64>);
+
+impl NodeSet {
+    pub fn of(nodes: &[NodeId]) -> Self {
+        let mut words = vec![0; nodes.iter().max().map_or(0, |last| last.0 / 64 + 1)];
+        nodes.iter().for_each(|node| words[node.0 / 64] |= 1 << (node.0 % 64));
+        Self(words)
+    }
+
+    fn contains(&self, node: NodeId) -> bool {
+        self.0.get(node.0 / 64).is_some_and(|word| word >> (node.0 % 64) & 1 == 1)
+    }
+}
+
 pub struct Group {
     /// By rank.
     nodes: Vec<NodeId>,
-    rank_of: BTreeMap<NodeId, u32>,
+    members: NodeSet,
     addresses: Arc<[Address]>,
     /// For each shard, the rank that computes on it.
     ranks: Arc<[u32]>,
@@ -50,7 +65,7 @@ impl Group {
         Self {
             spans_ring: nodes.len() >= placement::seats(ranks.len(), ring.len()),
             addresses: members.roster().addresses(&nodes).into(),
-            rank_of: nodes.iter().copied().zip(0..).collect(),
+            members: NodeSet::of(&nodes),
             nodes,
             ranks,
             shards,
@@ -70,7 +85,12 @@ impl Group {
 
     /// Whether any of these nodes is a member.
     pub fn overlaps(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().any(|node| self.rank_of.contains_key(node))
+        nodes.iter().any(|&node| self.members.contains(node))
+    }
+
+    /// The same, for whoever asks many groups about the same nodes.
+    pub fn meets(&self, nodes: &NodeSet) -> bool {
+        self.members.0.iter().zip(&nodes.0).any(|(own, theirs)| own & theirs != 0)
     }
 
     pub fn ring_size(&self) -> usize {

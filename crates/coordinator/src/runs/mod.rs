@@ -27,7 +27,7 @@ use phantom_protocol::{Answers, Event, Fault, LaneSet, Order, Peers, Route, Rout
 use phantom_storage::Kind;
 
 pub use self::attempt::{Attempt, LayoutProgress, LoadProgress, Milestone, PassProgress, Progress, Work};
-pub use self::group::Group;
+pub use self::group::{Group, NodeSet};
 pub use self::layout::Layout;
 use self::memory::Ledger;
 pub use self::seats::Seating;

@@ -4,6 +4,7 @@
 //! moved to an idle group, or to the whole ring, if it would end clearly sooner there although its checkpoint must travel.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use phantom_protocol::RunId;
 
@@ -15,7 +16,7 @@ use super::portions::LEAST_SECONDS;
 use super::slots::USUAL_OVERLAP;
 use super::{drafts, layouts, slots};
 use crate::ids::NodeId;
-use crate::runs::{Attempt, Layout, PassProgress};
+use crate::runs::{Attempt, Layout, NodeSet, PassProgress};
 use crate::view::View;
 use crate::work::Pass;
 
@@ -87,11 +88,12 @@ impl<'a> Straggler<'a> {
 
     /// In how many seconds it would end on these nodes, beside the other passes of the busiest of them.
     fn seconds_on(&self, nodes: &[NodeId], shape: Shape) -> f64 {
+        let nodes = NodeSet::of(nodes);
         let others = self.view.computing_passes().map(|(_, attempt)| attempt);
-        let others = others.filter(|other| other.run != self.attempt.run && other.group.overlaps(nodes));
-        let together =
-            |one: &Attempt| others.clone().filter(|it| it.group.overlaps(&one.group.nodes()[..1])).count();
-        let passes = 1 + others.clone().map(together).max().unwrap_or(0);
+        let others = Vec::from_iter(others.filter(|it| it.run != self.attempt.run && it.group.meets(&nodes)));
+        let firsts = BTreeSet::from_iter(others.iter().map(|it| it.group.nodes()[0]));
+        let passes_on = |node| others.iter().filter(|it| it.group.overlaps(&[node])).count();
+        let passes = 1 + firsts.into_iter().map(passes_on).max().unwrap_or(0);
         self.left * drafts::time_of(self.pass, self.progress, shape, self.measured).beside(passes)
     }
 

@@ -81,7 +81,7 @@ impl Rig {
 
 #[test]
 fn no_event_of_a_night_looks_at_every_file_on_a_thousand_nodes() {
-    let mut rig = Rig::new(1000, None);
+    let mut rig = Rig::new(1000, Some(1 << 30));
     rig.cluster.checks_invariants = false;
     rig.load_files(400_000, 100);
     let of_queue = rig.heaviest_with_queue();
@@ -150,5 +150,6 @@ fn a_queued_jobs_parameters_are_read_once() {
     let submission = rig.submission((0..100).map(job).collect());
     rig.heaviest(|cluster| _ = cluster.submit(submission).unwrap());
     rig.heaviest_in(10);
-    assert_eq!(READINGS.get(), 100);
+    // Admission has read them on another thread.
+    assert!(READINGS.get() == 0 && !rig.running().is_empty(), "{} readings", READINGS.get());
 }
