@@ -214,6 +214,20 @@ A node's copies count only once its listing has been applied, and a failure take
 With 1,000 nodes, 400,000 splits stored singly, 73,000 results and 240 queued jobs, no event may take more than 100,000 steps, through a failure, a return and a new leader.
 **Rejected:** a finer lock, which ends the state machine's replay; and a cache that expires, which is a stale answer about lost data.
 
+### As built: parts 7 and 8
+
+Part 7 came first, since it makes most of part 8 small: 400,000 files are some thousands of objects, and at most tens of thousands at 3 TB.
+
+- **An object takes one split at a time,** so a node has as many open as it reads at once. Its pieces stay contiguous, and it is never larger than its limit and one split.
+- **It is sealed at a quarter** of what the node has stored so far (4 to 256 MiB), at a quarter of the attempt's age (1 to 30 s), or at 2,048 pieces. Fixed limits of 256 MiB and 30 s would have put a small table on a few pairs of disks,
+  and cost a short load all its progress. A failed attempt loses up to a quarter of its reading.
+- `StoredSplit::pieces` and `bytes` are the object's, as they always were, so receipts, repair, scrub and drains did not change. A snapshot's record lists its splits by object, in about 20 bytes each where it took 60.
+  Quotas count whole objects.
+- **Listings stay whole,** with no numbers, sums or slots. A listing or a failure takes a step for each object that the node may have, which is its own splits and every result. Idle listings grow rarer once all nodes' have ten million objects.
+  Listing only changes would end that step, but the leader's belief could then drift from the disk, which is what whole listings rule out.
+- **A change of the ring** still unsettles every object and places all objects of splits, in one event each. The start, the commit and the removal of a load each take a step for each file.
+- Steps are counted by `steps.rs`, in tests only.
+
 ## The order of landing
 
 Step 0 is one small commit: the new messages and fields in `protocol/`, `WIRE` and `CATALOGUE`, and `progress.rs` and `budget.rs` with their tests. After it each file has one owner, and others ask that owner for their few lines.

@@ -1,20 +1,26 @@
-# A table of many small files costs more than its bytes
+# A table of many small files cost more than its bytes
 
-**State:** open. **Found by** an independent test of sizes.
+**State:** mended. **Found by** an independent test of sizes.
 
-Each split of a vertex table is stored as an object and a pack of its own, and much else walks all of those.
+Each split of a vertex table was stored as an object and a pack of its own, and much else walked all of those.
 
-| how it shows | cause |
-|---|---|
-| A first filter took 6 core-seconds on 6,000 files, and 137 on 24,000 | `Index::packs_of` in `crates/storage/src/index.rs` passes every later pack |
-| With 60,000 files and 240 queued jobs, `status` took up to 4.4 s. With 100,000 an earlier build evicted a sound node | `presence_of` looks up every split, for each candidate in each round, under the leader's lock |
-| After a lost machine, 5,048 splits took 81 s to copy. With 100,000 files an earlier build copied 17 a second, which would take 49 minutes | A task of repair takes four splits of any size (`BODIES_PER_TASK`), and ends with a listing of the whole disk |
+| how it showed | cause | fix |
+|---|---|---|
+| A first filter took 6 core-seconds on 6,000 files, and 137 on 24,000 | `Index::packs_of` passed every later pack | The index has each pack under its objects, or under its pass for outputs. It took 2.7 and 11.4 in a debug build |
+| With 60,000 files and 240 queued jobs, `status` took up to 4.4 s. With 100,000 an earlier build evicted a sound node | `presence_of` looked up every split, for each candidate in each round, under the leader's lock | The inventory keeps what is missing, each node's splits, and a count of the unsettled objects of each arrangement |
+| After a lost machine, 5,048 splits took 81 s to copy. With 100,000 files an earlier build copied 17 a second, which would take 49 minutes | A task of repair took four splits of any size, or 1,024 parts of results, and ends with a listing of the whole disk | A task takes 256 MiB. Of 10,000 files, all had two copies 3 s after the kill |
+| Every node's order named all files of the vertex table | Any node may find an id repeated, and must name the file | It names the split, and the leader puts in the file |
 
-**The fix to try.** Store small splits together, keep a count of what is missing, and size repair by bytes.
+Small splits now also share objects, so the 10,000 files above made about a hundred. [The design](../one-connection.md#as-built-parts-7-and-8) has the rules and what they cost.
 
-**Test.** `test_small_vertex_files_are_stored_together` in `python/tests/test_growth.py` is expected to fail. The three walks have no tests of their own, since nothing counts their steps.
+**Tests.** `test_small_vertex_files_are_stored_together` in `python/tests/test_growth.py`, those in the coordinator's `cluster/tests/sizes.rs`, which count steps, and
+`a_search_looks_only_at_the_packs_of_its_object_or_pass` in `storage`.
+
+**On the way.** Two more came to light.
+
+- With 240 passes running on 1,000 nodes, the policy that helps stragglers compared every pass's group with every other's, node by node, in every round. The counted test did not end in eight minutes. Groups are now sets of bits.
+- A load that keeps losing nodes puts off its copies, but repair did not know that between two attempts. Its test had passed only because the split was the fifth body of a task that took four.
 
 ## Planning
 
-A load of 87,600 files of edges takes 287 MiB of the coordinator, where 128 are documented. On three nodes of 128 MiB it fails, and blames one file's footer. The leader holds the listing, the surveys and the plan at once.
-A node is sent only its share, and what else fills it was not traced. **This has no test:** it takes tens of thousands of files, and half a minute in a release build.
+A load of 87,600 files of edges takes 287 MiB of the coordinator, where 128 are documented. On three nodes of 128 MiB it fails, and blames one file's footer. This part is still open.

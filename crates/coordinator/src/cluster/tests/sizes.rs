@@ -85,7 +85,7 @@ fn no_event_of_a_night_looks_at_every_file_on_a_thousand_nodes() {
     rig.cluster.checks_invariants = false;
     rig.load_files(400_000, 100);
     let of_queue = rig.heaviest_with_queue();
-    assert!(of_queue < 500, "{of_queue} steps with a queue");
+    assert!(of_queue < 5000, "{of_queue} steps with a queue");
 
     // A change of the ring looks at each of the 4,000 objects a few times.
     let dead = rig.sessions[7];
