@@ -45,7 +45,7 @@ def jobs(accounts: int) -> list[dict[str, Any]]:
         where = f"risk >= {20 * analyst} AND f{100 * analyst} > -30000"
         sources = tables.ids(np.arange(analyst, accounts, accounts // 8)).to_pylist()
         search = {"algorithm": "bfs", "sources": sources, "missing_sources": "skip", "paths": True}
-        kinds = {
+        kinds: dict[str, dict[str, Any]] = {
             "groups": {"algorithm": "cc"},
             "cores": {"algorithm": "kcore"},
             "rank": {"algorithm": "pagerank", "iterations": 20},
