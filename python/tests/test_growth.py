@@ -36,7 +36,6 @@ def open_files(process: Path) -> Iterator[tuple[str, int]]:
             yield descriptor.readlink().name, descriptor.stat().st_size
 
 
-@open_bug("many-files-many-objects")
 def test_small_vertex_files_are_stored_together(own: phantom.LocalCluster, tmp_path: Path) -> None:
     files = 100
     for number in range(files):
@@ -46,7 +45,6 @@ def test_small_vertex_files_are_stored_together(own: phantom.LocalCluster, tmp_p
     assert len(packs) < files / 2
 
 
-@open_bug("nested-case-passes-memory-limit")
 def test_a_nested_case_keeps_within_the_memory_limit(own: phantom.LocalCluster) -> None:
     text = "'" + "x" * 250 + "'"
     choice = text

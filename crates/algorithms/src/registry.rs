@@ -58,6 +58,12 @@ impl Registry {
 
     /// Refuses a job whose algorithm, fields or parameters are wrong, with a message for its user.
     pub fn check(self, job: &Job) -> Result<(), String> {
+        let end = ["self", "other"].into_iter().find(|&end| job.uses.contains_key(end));
+        if let Some(end) = end.filter(|_| ["aggregate", "rows"].contains(&job.algorithm.as_str())) {
+            return Err(format!(
+                "`uses`: `{end}` is an end of an edge in this job's values; choose another alias"
+            ));
+        }
         (self.find(job)?.check)(job)
     }
 
@@ -78,7 +84,7 @@ impl Registry {
 
     /// The parameters of a job whose result is not, if they can be read.
     pub fn rows(self, job: &Job) -> Option<Rows> {
-        (!self.is_by_vertex(&job.algorithm)).then(|| Rows::deserialize(&job.params).ok())?
+        (!self.is_by_vertex(&job.algorithm)).then(|| Rows::deserialize(&*job.params).ok())?
     }
 
     /// What a job reads from the vertices' columns, beside its filters. A job that is wrong reads nothing.

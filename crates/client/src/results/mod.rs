@@ -123,9 +123,9 @@ pub async fn for_each_table<E: From<Error>>(
         .buffered(SHARDS_AHEAD);
 
     while let Some(rows) = shards.try_next().await? {
-        let precisions = rows.precisions.clone();
+        let types = rows.types.clone();
         let columns = rows.into_columns(&mut lookup).await?;
-        visit(Table::new(manifest, &precisions, with, columns)?).await?;
+        visit(Table::new(manifest, &types, with, columns)?).await?;
     }
     Ok(())
 }

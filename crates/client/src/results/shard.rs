@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::future::try_join_all;
 use phantom_api::{Blob, Error, ManifestPart, Result};
 use phantom_format::columns::decimal::Precision;
-use phantom_format::columns::{Column, Kind};
+use phantom_format::columns::{Column, Kind, Origin};
 use phantom_format::graph::{Order, Part, ResultColumn, decode_column};
 
 use super::ids::{IdLookup, Named};
@@ -22,7 +22,7 @@ pub struct ShardRows {
 /// Such rows, with all that their own shard has for them.
 pub struct CompleteRows {
     /// One for each of the job's columns.
-    pub precisions: Vec<Option<Precision>>,
+    pub types: Vec<(Option<Precision>, Option<Origin>)>,
     ids: Column,
     values: Named,
     properties: Vec<Column>,
@@ -50,11 +50,11 @@ impl ShardRows {
     }
 
     pub async fn complete(mut self, part: &ManifestPart, fetch: &impl Fetch) -> Result<CompleteRows> {
-        let precisions = Vec::from_iter(self.values.iter().map(|values| values.precision));
+        let types = Vec::from_iter(self.values.iter().map(|values| (values.precision, values.origin)));
         let values = Named::fetch(part, std::mem::take(&mut self.values), fetch);
         let (ids, values, properties) =
             futures::try_join!(self.ids(part, fetch), values, properties(part, &self.indices, fetch))?;
-        Ok(CompleteRows { precisions, ids, values, properties })
+        Ok(CompleteRows { types, ids, values, properties })
     }
 
     /// The rows' ids, as their user wrote them.

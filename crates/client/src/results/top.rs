@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BinaryHeap};
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{ErrorKind, Manifest, Result};
 use phantom_format::columns::decimal::Precision;
-use phantom_format::columns::{Column, ColumnBuilder, Kind, Value};
+use phantom_format::columns::{Column, ColumnBuilder, Kind, Origin, Value};
 use phantom_format::graph::{Ranking, ResultColumn, Standing};
 
 use super::ids::IdLookup;
@@ -83,7 +83,7 @@ pub async fn top(
         let found: Vec<_> = rows
             .values
             .iter()
-            .map(|value| (value.column.kind(), value.holds_keys, value.precision))
+            .map(|value| (value.column.kind(), value.holds_keys, value.precision, value.origin))
             .collect();
         if *schema.get_or_insert_with(|| found.clone()) != found {
             return Err(damaged("its shards have different columns"));
@@ -103,16 +103,16 @@ pub async fn top(
     }
 
     let schema = schema.unwrap_or_default();
-    let precisions = Vec::from_iter(schema.iter().map(|&(.., precision)| precision));
-    Table::new(manifest, &precisions, with, columns(manifest, fetch, &schema, &best.into_sorted_vec()).await?)
+    let types = Vec::from_iter(schema.iter().map(|&(.., precision, origin)| (precision, origin)));
+    Table::new(manifest, &types, with, columns(manifest, fetch, &schema, &best.into_sorted_vec()).await?)
 }
 
 /// Completes the `best` rows shard by shard, and puts them back in their order. The `schema` has each of the job's columns' kind,
-/// whether it holds keys, and its precision.
+/// whether it holds keys, its precision and its origin.
 async fn columns(
     manifest: &Manifest,
     fetch: &impl Fetch,
-    schema: &[(Kind, bool, Option<Precision>)],
+    schema: &[(Kind, bool, Option<Precision>, Option<Origin>)],
     best: &[Candidate],
 ) -> Result<Vec<Column>> {
     let mut positions_by_shard = BTreeMap::<_, Vec<_>>::new();
@@ -131,9 +131,9 @@ async fn columns(
     let mut shards = stream::iter(positions_by_shard)
         .map(|(shard, positions)| async move {
             let rows = || positions.iter().map(|&position| &best[position]);
-            let values = schema.iter().enumerate().map(|(number, &(kind, holds_keys, precision))| {
+            let values = schema.iter().enumerate().map(|(number, &(kind, holds_keys, precision, origin))| {
                 let column = Column::from_values(kind, rows().map(|row| row.numbers[number].value()));
-                ResultColumn { column, holds_keys, precision }
+                ResultColumn { column, holds_keys, precision, origin }
             });
             let (indices, keys) = rows().map(|row| (row.index, row.key)).unzip();
             ShardRows { indices, keys, values: values.collect() }

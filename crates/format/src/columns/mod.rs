@@ -17,6 +17,7 @@ mod json;
 mod narrow;
 mod strings;
 pub mod time;
+pub mod windows;
 mod zones;
 
 use std::fmt;
@@ -77,6 +78,21 @@ impl std::str::FromStr for Kind {
     }
 }
 
+/// Where the numbers of a result come from, if an expression treats them otherwise than their type says.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Origin {
+    /// Doubles that are widened floats of 32 bits.
+    Float32,
+    /// Decimals that come from amounts in text.
+    Text,
+}
+
+impl Origin {
+    /// The key in a result's Parquet metadata whose value is a JSON object with that of each column that has one.
+    pub const KEY: &str = "phantom.origins";
+}
+
 /// A column's name and kind.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Field {
@@ -100,6 +116,12 @@ pub struct Field {
     /// Whether it is text whose file says that its values are categories, with an order of their own.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_ordered: bool,
+    /// Whether it has timestamps that were read from text, and whose samples said their zones.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_zoned: bool,
+    /// What its integers count, if its files say that they are durations or periods and its user has chosen no type.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub unit: Option<String>,
     /// Whether it has floats that were loaded by a release that made floats of decimals too, and did not record which.
     #[serde(default)]
     pub may_be_decimal: bool,
@@ -109,6 +131,12 @@ pub struct Field {
     /// Whether it stands for ids. Those of a `char(n)` have lost their padding, so any padded column does too beside them.
     #[serde(skip)]
     pub is_id: bool,
+    /// That of a result's column, for its Parquet file to record.
+    #[serde(skip)]
+    pub origin: Option<Origin>,
+    /// For a total of products, how many more decimal columns than one it stands for in a product.
+    #[serde(skip)]
+    pub more_factors: u8,
 }
 
 impl Field {
@@ -125,6 +153,10 @@ impl Field {
             may_be_decimal: false,
             is_padded: false,
             is_id: false,
+            is_zoned: false,
+            unit: None,
+            origin: None,
+            more_factors: 0,
         }
     }
 
