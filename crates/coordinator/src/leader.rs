@@ -50,6 +50,9 @@ const LONGEST_BETWEEN_OFFERS: Duration = Duration::from_secs(600);
 /// An event that makes fewer allocations than this is not worth a line in the log.
 const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 
+/// The ticks keep the heartbeats that wait below this, as long as there are ticks.
+const MOST_WAITING_HEARTBEATS: usize = 8192;
+
 type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Commit);
 
 /// What a coordinator remembers from one of its terms to the next.
@@ -62,6 +65,8 @@ pub struct Experience {
 
 pub struct Leadership {
     state: Mutex<State>,
+    /// Each event begins by taking these in. So heartbeats wait for no lock, and cost the leader no event of their own.
+    heartbeats: Mutex<Vec<(SessionId, Report)>>,
     leader: Leader,
     /// See [`Status::term_id`].
     term_id: String,
@@ -113,7 +118,7 @@ enum Outgoing {
 }
 
 impl State {
-    /// Nodes' heartbeats wait while an event holds the lock, so the log shows each event that is the heaviest so far. Work is
+    /// Nodes' reports wait while an event holds the lock, so the log shows each event that is the heaviest so far. Work is
     /// counted in allocations, which lets a test hold it to a bound on any machine.
     fn note_work(&mut self, allocations: u64) {
         if allocations > self.heaviest_event.max(HEAVY_EVENT_ALLOCATIONS) {
@@ -174,6 +179,7 @@ impl Leadership {
         let (deferred, pending) = mpsc::unbounded_channel();
         let leadership = Arc::new(Self {
             state,
+            heartbeats: Mutex::default(),
             leader,
             term_id,
             started,
@@ -207,6 +213,11 @@ impl Leadership {
         state.cluster.note_room(self.leader.room());
         let acknowledged = state.cluster.history().acknowledged();
         state.cluster.review_touch();
+        let heartbeats = std::mem::take(&mut *self.heartbeats.lock());
+        for (session, report) in heartbeats {
+            state.release.hear(session, &report, self.started.elapsed());
+            state.cluster.hear(session, report);
+        }
         let outcome = event(&mut state.cluster);
         let Effects { mut changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
         *self.not_lost.lock() = match self.leader.has_shared_store() {
@@ -322,15 +333,23 @@ impl Leadership {
         Ok(())
     }
 
-    /// Takes in what a session brought.
+    /// Takes in what a session brought. What a node says of itself all the time is left for the next event, a [`TICK`] away at most.
     pub fn hear(&self, session: SessionId, report: Report) {
+        if matches!(report, Report::Heartbeat(_) | Report::Processor { .. })
+            && let mut heartbeats = self.heartbeats.lock()
+            && heartbeats.len() < MOST_WAITING_HEARTBEATS
         {
-            let mut state = self.state.lock();
-            if state.release.hear(session, &report, self.started.elapsed()) {
-                self.supply_keepers(&mut state);
-            }
+            return heartbeats.push((session, report));
         }
-        self.act(|cluster| cluster.hear(session, report));
+        let state = &mut *self.state.lock();
+        if matches!(report, Report::TailRoom(_) | Report::Heartbeat(_)) {
+            // A heartbeat that waits tells of the room as it was before.
+            self.act_on(state, |_| ());
+        }
+        if state.release.hear(session, &report, self.started.elapsed()) {
+            self.supply_keepers(state);
+        }
+        self.act_on(state, |cluster| cluster.hear(session, report));
     }
 
     /// As [`Self::ask`], for a request that changes nothing.

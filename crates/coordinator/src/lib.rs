@@ -219,7 +219,14 @@ pub fn start(
     let callers = Arc::new(sessions::Callers::default());
     let noted_callers = callers.clone();
     let server = Server::new().sessions(move |orders, reports| {
-        sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
+        let answering = answering.clone();
+        sessions::serve(
+            move || answering.leadership().ok(),
+            noted_callers.clone(),
+            orders,
+            reports,
+            failure_timeout,
+        )
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);
     // Nodes that are looking for a leader will show it what the store has forgotten, and give that back.
@@ -244,6 +251,7 @@ pub fn start(
             )
             .await?;
             *leading.leadership.lock() = Some(leadership.clone());
+            callers.lead_taken.notify_waiters();
             tokio::select! {
                 biased;
                 ended = term => ended?,

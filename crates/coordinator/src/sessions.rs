@@ -9,46 +9,74 @@ use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
 use phantom_transport::{Network, Receiver, Sender};
-use tokio::sync::mpsc;
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
 use crate::leader::Leadership;
 use crate::receiving::{receive, receive_long};
 
-/// A node that has no leader calls every coordinator several times in this time.
+/// A standby asks a node that has no leader several times in this time whether it still waits.
 const CALL_MEMORY: Duration = Duration::from_secs(3);
 
-/// The nodes that have called this coordinator while it stood by, each with its last call.
+/// The nodes that have called this coordinator while it stood by.
 #[derive(Default)]
-pub struct Callers(Mutex<BTreeMap<String, Instant>>);
+pub struct Callers {
+    heard_at: Mutex<BTreeMap<String, Instant>>,
+    /// Tells that this coordinator has begun to lead.
+    pub lead_taken: Notify,
+}
 
 impl Callers {
-    fn note(&self, name: String) {
-        self.0.lock().insert(name, Instant::now());
+    /// Keeps a node's session for as long as it waits. If each were hung up on, all would dial again and again, and take the
+    /// processor that a standby needs to take over.
+    async fn keep(
+        &self,
+        name: &str,
+        orders: &mut Sender<Order>,
+        reports: &mut Receiver<Report>,
+        silence: Silence,
+    ) {
+        loop {
+            self.heard_at.lock().insert(name.to_owned(), Instant::now());
+            if orders.send(&Order::StandBy).await.is_err() {
+                return;
+            }
+            let Ok(Report::Waiting) = silence.receive(reports).await else { return };
+            sleep(heartbeat(silence.0).min(CALL_MEMORY / 6)).await;
+            if reports.has_ended() {
+                return;
+            }
+        }
     }
 
     pub fn recent(&self) -> Vec<String> {
-        let mut calls = self.0.lock();
+        let mut calls = self.heard_at.lock();
         calls.retain(|_, called_at| called_at.elapsed() < CALL_MEMORY);
         calls.keys().cloned().collect()
     }
 }
 
-/// Serves one session until it breaks, falls silent or is ended. A standby hangs up once it knows who has called.
+/// Serves one session until it breaks, falls silent or is ended. A standby hangs up on a node when it takes over.
 pub async fn serve(
-    leadership: Option<Arc<Leadership>>,
+    leadership: impl FnOnce() -> Option<Arc<Leadership>>,
     callers: Arc<Callers>,
     mut orders: Sender<Order>,
     mut reports: Receiver<Report>,
     timeout: Duration,
 ) {
     let silence = Silence(timeout);
-    let Some(leadership) = leadership else {
+    // This is created first, so that the lead is not taken unnoticed in between.
+    let lead_taken = callers.lead_taken.notified();
+    let Some(leadership) = leadership() else {
         if let Some(Report::Hello(hello)) = receive_long(&mut reports, &mut orders, silence).await
             && let Hello::Node(hello) = *hello
         {
-            callers.note(hello.process.id);
+            // The rest of it may be large.
+            let name = hello.process.id.clone();
+            drop(hello);
+            let keep = callers.keep(&name, &mut orders, &mut reports, silence);
+            tokio::select! { biased; () = lead_taken => {}, () = keep => {} }
         }
         return;
     };
@@ -71,6 +99,10 @@ pub async fn serve(
         return;
     }
     if let Hello::Node(hello) = &mut *hello {
+        // To let it in would fail it at once, and with it any later session of the same node.
+        if reports.has_ended() {
+            return;
+        }
         // Its lease has gone on running out meanwhile.
         hello.leased_at = hello.leased_at.map(|at| at.saturating_sub(called_at.elapsed()));
     }

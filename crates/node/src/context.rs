@@ -63,8 +63,6 @@ pub struct Context {
     pub network: Network,
     /// For single requests to other nodes.
     pub client: Client,
-    /// For measuring the link. Giving up one of its calls must not close the connections of other requests.
-    pub padding_client: Client,
     /// For the messages of supersteps.
     pub mesh: Mesh,
     pub disk: Arc<MeteredDisk>,
@@ -152,7 +150,6 @@ impl Context {
             is_leaving: Default::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
-            padding_client: Client::new(network.clone()),
             free_space: Mutex::default(),
             disk,
             config,

@@ -37,6 +37,8 @@ pub struct Connection {
 enum Answer {
     Welcome(Connection),
     Refusal,
+    /// It does not lead. It asks now and then whether the node still waits, and hangs up when it takes over.
+    StandBy(Sender<Report>, Receiver<Order>),
     /// The node has been drained, and must not join again.
     Retirement,
     /// Its store has forgotten writes, and it asks for the node's tail.
@@ -67,6 +69,14 @@ pub async fn find(node: &Arc<Context>, except: Option<&Address>) -> Option<Conne
                     return None;
                 }
                 Ok(Answer::Refusal) => sleep(AFTER_REFUSAL).await,
+                Ok(Answer::StandBy(mut reports, mut orders)) => {
+                    let silence = Silence(node.network.silence_timeout());
+                    while let Ok(Order::StandBy) =
+                        ask(&mut reports, &mut orders, &Report::Waiting, silence).await
+                    {
+                        retry = FIRST_RETRY;
+                    }
+                }
                 // A tail may take longer than any search for a leader lasts, and one that is cut short is of no use.
                 Ok(Answer::Recall(reports, orders)) => {
                     _ = tokio::spawn(give_tail(node.clone(), reports, orders)).await;
@@ -160,6 +170,7 @@ async fn greet(node: &Context, coordinator: &Address, has_leader: bool) -> std::
             warn!(%coordinator, reason, "turned away");
             Ok(Answer::Refusal)
         }
+        Order::StandBy => Ok(Answer::StandBy(reports, orders)),
         Order::Retire => Ok(Answer::Retirement),
         Order::Recall => Ok(Answer::Recall(reports, orders)),
         _ => Err(std::io::ErrorKind::InvalidData.into()),

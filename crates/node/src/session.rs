@@ -161,7 +161,7 @@ impl Session {
     fn handle(&mut self, order: Order) -> ControlFlow<()> {
         self.forget_finished_tasks();
         match order {
-            Order::Welcome(..) | Order::Refuse(_) | Order::Recall | Order::Heartbeat => {}
+            Order::Welcome(..) | Order::Refuse(_) | Order::Recall | Order::StandBy | Order::Heartbeat => {}
             Order::Strained(is_strained) => {
                 self.node.network.stretch_silence_timeout(if is_strained { STRETCH } else { 1 });
             }
@@ -267,7 +267,7 @@ impl Session {
                 // This too must outlast the session.
                 tokio::spawn(async move { node.keeping.write(&node.store).await });
             }
-            Order::Probe(peer) => self.node.probes.start(&self.node.network, &self.reports, &peer),
+            Order::Probe(peer) => self.node.probes.start(&self.node.client, &self.reports, &peer),
             Order::Measure(order) => {
                 self.tasks.spawn(health::measure(self.node.clone(), self.reports.clone(), order));
             }

@@ -50,7 +50,7 @@ impl Shared {
     /// Also probes the peer, so that the leader knows of a cut while the work waits for it to end.
     fn ask(&self, peer: Address, silence: Duration) -> impl Future<Output = bool> + use<> {
         let answer = self.questions.lock().ask(Report::Silent(peer.clone(), silence));
-        self.node.probes.start(&self.node.network, &self.reports, &peer);
+        self.node.probes.start(&self.node.client, &self.reports, &peer);
         answer.map(|is_borne| is_borne == Some(true))
     }
 }

@@ -22,6 +22,8 @@ pub enum Order {
     Welcome(ClusterId, Epoch, Duration),
     /// Turns a [`Hello`](crate::Hello) away, with the reason.
     Refuse(String),
+    /// Answers a node's [`Hello`](crate::Hello) from a coordinator that does not lead, and is repeated for each [`Waiting`](crate::Report::Waiting).
+    StandBy,
     /// A sign of life.
     Heartbeat,
     /// Whether many nodes have recently been late, so that a peer's silence says less than it would.

@@ -134,6 +134,8 @@ impl Milestones {
 pub enum Report {
     /// Opens the session.
     Hello(Box<Hello>),
+    /// Answers [`StandBy`](crate::Order::StandBy): the node still looks for a leader.
+    Waiting,
     /// A sign of life, with what the node has observed of itself.
     Heartbeat(Vitals),
     /// It has been told to stop, and will when its session ends or in a few seconds.

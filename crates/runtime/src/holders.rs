@@ -13,6 +13,8 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
+use crate::budget::extra;
+
 /// A holder that has failed rests for this long, and then for twice as long each time.
 const FIRST_REST: Duration = Duration::from_secs(1);
 const LONGEST_REST: Duration = Duration::from_secs(8);
@@ -29,12 +31,12 @@ pub async fn first_answer<T, E, A: Future<Output = Result<T, E>>, H: Future<Outp
 ) -> Result<(usize, T), Vec<E>> {
     let ask = &ask;
     let repeats_under_way = &AtomicUsize::new(0);
-    let ask_after = |place: usize, rest: Option<Duration>| async move {
+    let ask_after = |place: usize, rest: Option<Duration>, is_extra: bool| async move {
         if let Some(rest) = rest {
             sleep(rest).await;
             repeats_under_way.fetch_add(1, Relaxed);
         }
-        (place, rest, ask(place).await)
+        (place, rest, extra(is_extra, async { ask(place).await }).await)
     };
     let mut questions = FuturesUnordered::new();
     let mut failures = BTreeMap::new();
@@ -46,7 +48,7 @@ pub async fn first_answer<T, E, A: Future<Output = Result<T, E>>, H: Future<Outp
         if std::mem::take(&mut is_next_due)
             && let Some(place) = unasked.next()
         {
-            questions.push(ask_after(place, None));
+            questions.push(ask_after(place, None, failures.len() < place));
             latest_head_start.set(head_start(place).fuse());
         }
         let (place, rest, outcome) = tokio::select! {
@@ -65,8 +67,11 @@ pub async fn first_answer<T, E, A: Future<Output = Result<T, E>>, H: Future<Outp
         repeats_under_way.fetch_sub(usize::from(rest.is_some()), Relaxed);
         is_next_due = rest.is_none();
         if failures.len() < holders {
-            questions
-                .push(ask_after(place, Some(rest.map_or(FIRST_REST, |rest| LONGEST_REST.min(2 * rest)))));
+            questions.push(ask_after(
+                place,
+                Some(rest.map_or(FIRST_REST, |rest| LONGEST_REST.min(2 * rest))),
+                true,
+            ));
         }
     }
     Err(failures.into_values().collect())

@@ -40,6 +40,25 @@ impl Movable {
     }
 }
 
+impl Half<OwnedReadHalf> {
+    /// Whether the other end has closed the socket, even behind bytes that have not been read.
+    #[cfg(target_os = "linux")]
+    pub fn has_hung_up(&self) -> bool {
+        use std::os::fd::AsRawFd;
+
+        let half = self.0.lock();
+        let Some(half) = &*half else { return true };
+        let mut watched = libc::pollfd { fd: half.as_ref().as_raw_fd(), events: libc::POLLRDHUP, revents: 0 };
+        // SAFETY: it is given one `pollfd`, which outlives the call.
+        unsafe { libc::poll(&raw mut watched, 1, 0) > 0 }
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    pub fn has_hung_up(&self) -> bool {
+        false
+    }
+}
+
 impl<H: Unpin> Half<H> {
     fn with<T>(&self, poll: impl FnOnce(Pin<&mut H>) -> Poll<io::Result<T>>) -> Poll<io::Result<T>> {
         poll(Pin::new(self.0.lock().as_mut().ok_or(io::ErrorKind::NotConnected)?))

@@ -4,10 +4,12 @@
 //! one frame in which the caller states the connection's [`Purpose`] and the address that it dialled. The secret shows
 //! only that the other end is some member. A stale host name can lead to another, which must not answer in its place.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
@@ -58,6 +60,8 @@ pub struct Network {
     traffic: Arc<Traffic>,
     pub(crate) silence_timeout: SilenceTimeout,
     pub(crate) patience: Patience,
+    /// The peers to which a link of the mesh has been dialled since any dial last got through.
+    pub(crate) unreached: Arc<Mutex<BTreeSet<Address>>>,
     pub(crate) max_strangers: usize,
     pub(crate) link_threads: Arc<[Handle]>,
 }
@@ -82,6 +86,7 @@ impl Network {
             traffic: Arc::default(),
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
             patience: Patience::default(),
+            unreached: Arc::default(),
             max_strangers: DEFAULT_MAX_STRANGERS,
             link_threads: Arc::default(),
         }
@@ -161,8 +166,12 @@ impl Network {
     }
 
     async fn dial(&self, address: &Address, purpose: &Purpose, arrivals: Arrivals) -> io::Result<Connection> {
+        let is_link = matches!(purpose, Purpose::Mesh { .. });
+        if is_link {
+            self.unreached.lock().insert(address.clone());
+        }
         // A link has no timeout of its own, because each channel that waits for it has a failure detector.
-        let timeout = (!matches!(purpose, Purpose::Mesh { .. })).then_some(&self.silence_timeout);
+        let timeout = (!is_link).then_some(&self.silence_timeout);
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
             // Each round trip has the whole timeout, or a peer that is slow would fail sooner than one that is silent.
@@ -176,6 +185,7 @@ impl Network {
             }
             frame::write(&mut connection.writer, &frame::encode(&(purpose, address))?).await?;
             connection.writer.flush().await?;
+            self.unreached.lock().remove(address);
             Ok(connection)
         });
         open.await

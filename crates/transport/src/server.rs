@@ -1,7 +1,8 @@
 //! Answering a process's port for other members.
 //!
 //! Each connection gets a task, which authenticates it and then hands it to whatever serves its purpose: the
-//! handlers of calls, the handler of sessions, or the mesh. Until then it goes by [`Turns`].
+//! handlers of calls, the handler of sessions, or the mesh. Until then it goes by [`Turns`], and no step is taken for a caller
+//! that has hung up. A port that is behind is full of those, and would otherwise never reach one that is still there.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -11,7 +12,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
@@ -29,9 +29,8 @@ use crate::{
 /// Accepting fails when file descriptors run out, and would fail again at once.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
-/// The task that accepts gets only one turn of each burst that a busy thread grants, which is too few for a crowd of members.
-/// So each connection that authenticates lets two more be accepted without a turn, up to so many in a row.
-const MOST_FREE_ACCEPTS: usize = 16;
+/// Accepting so many costs about as much as one step of a handshake.
+const ACCEPTS_A_STEP: usize = 4;
 
 type Reply = BoxFuture<'static, io::Result<(Bytes, Vec<Bytes>)>>;
 type Handler = Box<dyn Fn(&[u8], Vec<Bytes>) -> io::Result<Reply> + Send + Sync>;
@@ -107,14 +106,18 @@ impl Server {
         let mut connections = JoinSet::new();
         let (turns, grant_turns) = Turns::new();
         connections.spawn(grant_turns);
-        let free_accepts = Arc::new(Semaphore::new(0));
+        let mut accepts_left = 0;
         loop {
-            let accepted = match free_accepts.forget_permits(1) {
-                0 => turns.step_through(listener.port.accept()).await,
-                _ => listener.port.accept().await,
-            };
-            match accepted {
+            if accepts_left == 0 {
+                accepts_left = turns.take().await * ACCEPTS_A_STEP;
+            }
+            accepts_left -= 1;
+            match listener.port.accept().await {
                 Ok(connection) => {
+                    let has_hung_up = connection.watch_for_hang_up();
+                    if has_hung_up() {
+                        continue;
+                    }
                     let eviction = Eviction::default();
                     let host = connection.peer;
                     let reserved = members.reserve(host);
@@ -126,19 +129,17 @@ impl Server {
                     let server = server.clone();
                     let network = listener.network.clone();
                     let turns = turns.clone();
-                    let free_accepts = free_accepts.clone();
                     let served = async move {
                         let mut connection = tokio::select! {
                             biased;
-                            opened = turns.step_through(network.answer(connection)) => opened?,
+                            opened = turns.step_through(network.answer(connection), has_hung_up) => {
+                                opened.ok_or(io::ErrorKind::UnexpectedEof)??
+                            }
                             () = eviction.happened() => return Err(io::Error::other("evicted before it authenticated")),
                         };
                         drop(reserved);
                         place.into_iter().for_each(Place::authenticated);
                         members.add(host);
-                        free_accepts.add_permits(
-                            MOST_FREE_ACCEPTS.saturating_sub(free_accepts.available_permits()).min(2),
-                        );
                         // Its caller takes the handshake for ended, so it must not be evicted any more.
                         let opening = read_opening(&mut connection).await?;
                         server.serve_connection(connection, opening).await
@@ -349,9 +350,7 @@ mod tests {
         assert!(began.elapsed() >= 2 * TIMEOUT);
     }
 
-    /// An open bug: see `journal/bugs/every-node-dials-every-other.md`.
     #[tokio::test(start_paused = true)]
-    #[should_panic = "each call has dialled"]
     async fn calls_that_overlap_share_a_connection() {
         let sockets = Shared { delay: TIMEOUT / 10, ..Shared::default() };
         let (client, address) = serve(&sockets).await;
@@ -378,11 +377,28 @@ mod tests {
         client.call(&address, &Ping).await.is_ok()
     }
 
-    /// An open bug: see `journal/bugs/busy-port-serves-those-who-left.md`.
     #[tokio::test(start_paused = true)]
-    #[should_panic = "the member is not answered"]
     async fn a_busy_thread_answers_a_member_behind_callers_who_have_gone() {
         assert!(is_answered_behind(0).await);
         assert!(is_answered_behind(200).await, "the member is not answered");
+    }
+
+    #[cfg(target_os = "linux")]
+    #[tokio::test]
+    async fn no_handshake_is_begun_for_a_caller_that_has_gone() {
+        const GONE: u64 = 100;
+        const GREETING: &[u8; 24] = b"phantom.................";
+        let network = Network::tcp(Secret::new("secret"));
+        let listener = network.listen(&"127.0.0.1:0".into()).await.unwrap();
+        let address = Address::new("127.0.0.1", listener.port());
+        for _ in 0..GONE {
+            Tcp.connect(&address).await.unwrap().writer.write_all(GREETING).await.unwrap();
+        }
+        tokio::spawn(Server::new().serve(listener));
+        let mut member = Tcp.connect(&address).await.unwrap();
+        Secret::new("secret").call(&mut member, None).await.unwrap();
+        // The kernel may still be delivering the last few hang-ups.
+        let greeted = network.traffic().sent() / GREETING.len() as u64;
+        assert!(greeted < GONE / 4, "{greeted} callers were greeted");
     }
 }

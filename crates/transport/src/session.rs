@@ -4,9 +4,10 @@ use std::io;
 use std::marker::PhantomData;
 use std::pin::pin;
 
+use futures::FutureExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::io::AsyncWriteExt;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt};
 
 use crate::frame::{self, MAX_MESSAGE_BYTES, Sequence};
 use crate::silence::Arrivals;
@@ -58,6 +59,11 @@ impl<T: DeserializeOwned> Receiver<T> {
         let mut body = Vec::new();
         self.received.read(&mut self.reader, MAX_MESSAGE_BYTES, &mut body).await?;
         frame::decode(&body)
+    }
+
+    /// Whether the connection has ended, with no message left to receive.
+    pub fn has_ended(&mut self) -> bool {
+        matches!(self.reader.fill_buf().now_or_never(), Some(Ok([]) | Err(_)))
     }
 
     /// As [`receive`](Self::receive), unless `patience` ends first. That begins again whenever a part of the message comes.

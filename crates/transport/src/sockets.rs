@@ -61,6 +61,12 @@ impl Connection {
         Ok(self)
     }
 
+    /// Tells whether the other end has closed it, if this is a real socket. It keeps the socket open.
+    pub(crate) fn watch_for_hang_up(&self) -> impl Fn() -> bool + use<> {
+        let reader = self.socket.as_ref().map(|socket| socket.halves().0);
+        move || reader.as_ref().is_some_and(|reader| reader.has_hung_up())
+    }
+
     fn tcp(stream: TcpStream) -> io::Result<Self> {
         stream.set_nodelay(true)?;
         let peer = stream.peer_addr()?.ip();

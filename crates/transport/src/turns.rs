@@ -34,19 +34,29 @@ impl Turns {
         (Self(turns), grant)
     }
 
-    pub async fn take(&self) {
+    /// Waits for a turn, and returns how many steps the thread owes for that time. It is at least one.
+    pub async fn take(&self) -> usize {
+        let began = Instant::now();
         let (waiter, turn) = oneshot::channel();
         let _ = self.0.send(waiter);
         let _ = turn.await;
+        1 + began.elapsed().div_duration_f64(LONGEST_BETWEEN_STEPS) as usize
     }
 
-    /// Runs `work`, with a turn for each time that it is polled.
-    pub async fn step_through<T>(&self, work: impl Future<Output = T>) -> T {
+    /// Runs `work`, with a turn for each time that it is polled. It is dropped at the first turn at which it `is_in_vain`.
+    pub async fn step_through<T>(
+        &self,
+        work: impl Future<Output = T>,
+        is_in_vain: impl Fn() -> bool,
+    ) -> Option<T> {
         let mut work = pin!(work);
         loop {
             self.take().await;
+            if is_in_vain() {
+                return None;
+            }
             match futures::poll!(&mut work) {
-                Poll::Ready(outcome) => return outcome,
+                Poll::Ready(outcome) => return Some(outcome),
                 Poll::Pending => futures::pending!(),
             }
         }

@@ -99,7 +99,7 @@ pub fn name(night: u64) -> String {
 }
 
 /// The load of a night, and the graph that it must find.
-fn night(files: &api::Files, number: u64, jobs: &[Job]) -> Result<(LoadRequest, Graph)> {
+pub fn night(files: &api::Files, number: u64, jobs: &[Job]) -> Result<(LoadRequest, Graph)> {
     let files = api::Files { edge_where: Some(format!("day >= {number} AND amount > 5")), ..files.clone() };
     let api::Files { edges, vertices, edge_columns, undirected, edge_where: edge_filter, .. } = files.clone();
     let input = Input { edges, vertices, edge_columns, undirected, edge_filter, ..Input::default() };
@@ -115,7 +115,7 @@ fn night(files: &api::Files, number: u64, jobs: &[Job]) -> Result<(LoadRequest, 
 }
 
 /// Most payments go to a near account, and a few to the payer's own. Some accounts are not in the vertex table.
-fn write_day(folder: &Path, day: u64, random: &mut SmallRng) -> Result<()> {
+pub fn write_day(folder: &Path, day: u64, random: &mut SmallRng) -> Result<()> {
     let row = |_| {
         let payer = random.random_range(0..(ACCOUNT_FILES + 1) * ACCOUNTS_A_FILE);
         format!("{payer},{},{}\n", payer + random.random_range(0..12), random.random_range(0..100))
@@ -123,7 +123,7 @@ fn write_day(folder: &Path, day: u64, random: &mut SmallRng) -> Result<()> {
     write(&folder.join(format!("payments/day={day}/0.csv")), "src,dst,amount", (0..ROWS_A_DAY).map(row), day)
 }
 
-fn write_accounts(folder: &Path, file: u64, night: u64, random: &mut SmallRng) -> Result<()> {
+pub fn write_accounts(folder: &Path, file: u64, night: u64, random: &mut SmallRng) -> Result<()> {
     let row = |row| format!("{},{:.2}\n", file * ACCOUNTS_A_FILE + row, random.random::<f64>());
     write(&folder.join(format!("accounts/{file}.csv")), "id,risk", (0..ACCOUNTS_A_FILE).map(row), night)
 }

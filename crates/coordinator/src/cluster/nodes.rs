@@ -81,7 +81,7 @@ impl Cluster {
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
             Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
             Report::Permit(_) => {}
-            Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
+            Report::Hello(_) | Report::Waiting | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Silent(peer, silence) => self.on_silent_peer(node, &peer, silence),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {

@@ -20,8 +20,8 @@ use crate::context::Context;
 /// A direction is measured until this time has passed, or until this much padding has.
 const LONGEST: Duration = Duration::from_millis(200);
 const MOST_BYTES: u64 = 16 << 20;
-/// That time begins when a call's worth of bytes has passed, or after this long. A measurement that is cut short closes its
-/// connections, and the next one's handshakes take the partners' processors, not the link.
+/// That time begins when a call's worth of bytes has passed, or after this long. The first call to a partner needs a
+/// handshake, which takes its processor and not the link.
 const LONGEST_HANDSHAKE: Duration = Duration::from_millis(400);
 const HANDSHAKE_POLL: Duration = Duration::from_millis(2);
 /// Each partner's calls double in size, so that a link which is plainly fast enough is left in peace early.
@@ -54,7 +54,7 @@ pub fn serve(server: Server) -> Server {
 
 /// The speed of the slower direction, unless no partner can be reached.
 pub async fn measure(node: &Context, partners: &[Address], enough: f64) -> Option<Speed> {
-    let transfer = |direction| Transfer::new(&node.network, &node.padding_client, direction);
+    let transfer = |direction| Transfer::new(&node.network, &node.client, direction);
     let inward = transfer(Direction::In).measure(partners, enough, &node.workers).await?;
     let outward = transfer(Direction::Out).measure(partners, enough, &node.workers).await?;
     Some(Speed {

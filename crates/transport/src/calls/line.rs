@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::FutureExt;
 use futures::channel::oneshot;
 use futures::future::Shared;
-use tokio::sync::Notify;
-use tokio::task::AbortHandle;
+use tokio::sync::{Notify, Semaphore};
+use tokio::task::{AbortHandle, unconstrained};
 use tokio::time::sleep;
 
 use super::streams::{End, Streams};
-use super::{EncodedRequest, EncodedResponse, IDLE_TIMEOUT, message, wire};
+use super::{EncodedRequest, EncodedResponse, IDLE_TIMEOUT, MOST_CALLS, message, wire};
 use crate::network::Purpose;
 use crate::silence::{Arrivals, SilenceTimeout};
 use crate::{Address, Network};
@@ -31,6 +31,7 @@ struct State {
     streams: Streams,
     silence_timeout: SilenceTimeout,
     arrivals: Arrivals,
+    places: Semaphore,
     call_began: Notify,
     is_retired: AtomicBool,
 }
@@ -41,6 +42,7 @@ impl Line {
             streams: Streams::new(End::Caller),
             silence_timeout: network.silence_timeout.clone(),
             arrivals: Arrivals::default(),
+            places: Semaphore::new(MOST_CALLS),
             call_began: Notify::new(),
             is_retired: false.into(),
         });
@@ -64,19 +66,24 @@ impl Line {
         request: EncodedRequest,
         bulk: &[Bytes],
     ) -> io::Result<(EncodedResponse, Vec<Bytes>)> {
-        let State { streams, silence_timeout, arrivals, call_began, is_retired } = &*self.state;
-        let stream = streams.open(message::encode(request, bulk)?);
-        call_began.notify_one();
-        let answer = tokio::select! {
+        let State { streams, silence_timeout, arrivals, places, call_began, is_retired } = &*self.state;
+        let pieces = message::encode(request, bulk)?;
+        let call = async {
+            let _place = unconstrained(places.acquire()).await;
+            let stream = streams.open(pieces);
+            call_began.notify_one();
+            let answer = message::receive(&stream).await?;
+            stream.finish();
+            Ok(answer)
+        };
+        tokio::select! {
             biased;
-            answer = message::receive(&stream) => answer?,
+            answer = call => answer,
             error = silence_timeout.elapse_without(arrivals) => {
                 is_retired.store(true, Relaxed);
-                return Err(error);
+                Err(error)
             }
-        };
-        stream.finish();
-        Ok(answer)
+        }
     }
 }
 

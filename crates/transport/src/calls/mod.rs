@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use phantom_runtime::budget::Budget;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -33,6 +34,9 @@ use crate::{Address, Network};
 
 /// How long a server waits for a caller's next frame. An idle caller sends one well before.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How many calls may be open on one connection. More wait at their caller, so this bounds every queue of handlers.
+const MOST_CALLS: usize = 4096;
 
 /// Something that one process can ask of another.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -69,18 +73,20 @@ pub(crate) type EncodedResponse = Result<Bytes, String>;
 /// Makes calls to any member of the cluster. Clones share their connections.
 ///
 /// A call fails when its peer is [silent](Network::with_silence_timeout), never for being slow. Only a
-/// [patient](Self::patient) one is repeated. Dropping its future is safe at any point, and ends its handler.
+/// [patient](Self::patient) one is repeated. Dropping its future is safe at any point, and ends its handler. One that is
+/// [extra](phantom_runtime::budget) waits for a token.
 #[derive(Clone)]
 pub struct Client {
     network: Network,
     lines: Arc<Mutex<BTreeMap<Address, Arc<Line>>>>,
+    budget: Arc<Budget<Address>>,
     is_patient: bool,
 }
 
 impl Client {
     /// A client with no connections yet.
     pub fn new(network: Network) -> Self {
-        Self { network, lines: Arc::default(), is_patient: false }
+        Self { network, lines: Arc::default(), budget: Arc::default(), is_patient: false }
     }
 
     /// A clone for requests that may be carried out twice, and whose failure would throw work away. One that meets silence
@@ -88,6 +94,16 @@ impl Client {
     /// as the [arbiter](Network::set_arbiter) says.
     pub fn patient(&self) -> Self {
         Self { is_patient: true, ..self.clone() }
+    }
+
+    /// A client that needs all that a link of the mesh to this `peer` needs. It has a connection of its own only if such a link
+    /// has been dialled since any dial last got through, as when either end has no descriptor left.
+    pub fn for_probing(&self, peer: &Address) -> Self {
+        if self.network.unreached.lock().contains(peer) {
+            Self::new(self.network.clone())
+        } else {
+            self.clone()
+        }
     }
 
     /// Sends a request and waits for its response.
@@ -128,7 +144,13 @@ impl Client {
             let (answer, bulk) = self.open_line(peer).await?.call(request, bulk).await?;
             Ok((frame::decode(&answer.map_err(invalid)?)?, bulk))
         };
-        call.await.map_err(|cause| CallError { peer: peer.clone(), cause })
+        let met_silence = |outcome: &io::Result<_>| {
+            outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
+        };
+        self.budget
+            .request(peer, call, met_silence)
+            .await
+            .map_err(|cause| CallError { peer: peer.clone(), cause })
     }
 
     async fn open_line(&self, peer: &Address) -> io::Result<Arc<Line>> {

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_runtime::progress::{self, Progress};
 
+use super::MOST_CALLS;
 use super::wire::{CHUNK, Frame};
 use crate::frame::invalid;
 
@@ -151,6 +152,10 @@ impl Streams {
         let state = &mut *self.0.lock();
         let opens = state.end == End::Server && id > state.last_opened && matches!(frame, Frame::Bytes(_));
         if opens {
+            // A call closes here before its caller has the answer, and a reset goes before any bytes.
+            if state.open.len() >= MOST_CALLS {
+                return Err(invalid("too many calls at once"));
+            }
             state.last_opened = id;
             state.open.entry(id).or_default().is_known = true;
         }

@@ -386,3 +386,36 @@ fn fuzzed_requests_are_refused_or_decoded() {
         *is_decoded.lock()
     });
 }
+
+#[tokio::test(start_paused = true)]
+async fn calls_beyond_the_bound_wait_at_their_caller() {
+    static BEGUN: AtomicUsize = AtomicUsize::new(0);
+    let wires = Wires::default();
+    let server = Server::new().handle(|Echo(seconds), bulk| {
+        BEGUN.fetch_add(1, Relaxed);
+        sleep(Duration::from_secs(seconds)).map(|()| ((), bulk))
+    });
+    let address = wires.serve(server).await;
+    let client = Client::new(wires.network());
+    let mut calls = pin!(join_all((0..MOST_CALLS + 100).map(|_| client.call(&address, &Echo(60)))));
+    timeout(Duration::from_secs(50), &mut calls).await.unwrap_err();
+    assert_eq!(BEGUN.load(Relaxed), MOST_CALLS);
+    assert!(calls.await.iter().all(Result::is_ok));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_probe_dials_only_while_a_link_has_not_got_through() {
+    let (wires, client, address) = Wires::with_echo().await;
+    let dials_of_probes = async || {
+        let before = wires.dials();
+        for _ in 0..5 {
+            client.for_probing(&address).call(&address, &Ping).await.unwrap();
+        }
+        wires.dials() - before
+    };
+    client.call(&address, &Ping).await.unwrap();
+    assert_eq!(dials_of_probes().await, 0);
+    let link = crate::network::Purpose::Mesh { epoch: crate::Epoch(1), caller: address.clone() };
+    assert!(client.network.call(&address, &link, Default::default()).now_or_never().is_none());
+    assert_eq!(dials_of_probes().await, 1);
+}

@@ -9,8 +9,11 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
 
 use super::channel::{Channel, Peers, Tombstone};
 use super::link::Link;
@@ -25,6 +28,9 @@ use crate::sockets::Connection;
 use crate::{Address, Network};
 
 const SUPERSEDED: &str = "a newer epoch has begun";
+
+/// Two members mostly need their link in the same instant. So the one with the greater address waits this long for the other's dial.
+const RIGHT_OF_WAY: Duration = Duration::from_millis(20);
 
 pub(super) struct Multiplexer {
     config: MeshConfig,
@@ -41,6 +47,8 @@ pub(super) struct Multiplexer {
 struct Links {
     /// New channels use a peer's first link. There is a second if both ends dialled at once.
     by_peer: BTreeMap<Address, Vec<Arc<Link>>>,
+    /// The links that would rather take their peer's connection than dial.
+    yielding: BTreeMap<Address, oneshot::Sender<Connection>>,
     superseded: bool,
 }
 
@@ -110,6 +118,12 @@ impl Multiplexer {
 
     /// Runs a link that another node has dialled, until it fails.
     pub async fn accept(self: Arc<Self>, caller: Address, connection: Connection) {
+        let yielding = self.links.lock().yielding.remove(&caller);
+        let refused = match yielding {
+            Some(link) => link.send(connection),
+            None => Err(connection),
+        };
+        let Err(connection) = refused else { return };
         let link = self.new_link(caller);
         if self.links.lock().admit(&link) {
             let threads = self.threads.clone();
@@ -199,9 +213,20 @@ impl Peers for Multiplexer {
                 let arrivals = Arrivals::default();
                 dialled.follow_handshake(&arrivals, network.call(&peer, &purpose, arrivals.clone())).await
             };
-            self.threads
-                .next()
-                .spawn(async move { multiplexer.run(&link, multiplexer.threads.dial(call)).await });
+            let (offer, mut offered) = oneshot::channel();
+            if *caller > link.peer {
+                links.yielding.insert(link.peer.clone(), offer);
+            }
+            let threads = self.threads.clone();
+            let connection = async move {
+                let in_time = timeout(RIGHT_OF_WAY, &mut offered).await.map(Result::ok);
+                offered.close();
+                match in_time.unwrap_or_else(|_| offered.try_recv().ok()) {
+                    Some(connection) => Ok(connection),
+                    None => threads.dial(call).await,
+                }
+            };
+            self.threads.next().spawn(async move { multiplexer.run(&link, connection).await });
         }
         link
     }

@@ -63,6 +63,8 @@ pub struct State {
     pub replayed: u64,
     /// How many bytes all hosts have sent.
     pub sent_bytes: u64,
+    /// How many connections have been dialled, from one host to another.
+    pub dials: BTreeMap<(HostId, HostId), usize>,
     /// The hosts whose links have a limit, and each limit in bytes a second, each way.
     pub bandwidths: BTreeMap<HostId, f64>,
     /// The bytes a second of each connection by itself. A short message then overtakes a long upload, as it does with TCP.
@@ -126,6 +128,7 @@ impl Network {
             work: 0,
             replayed: 0,
             sent_bytes: 0,
+            dials: BTreeMap::new(),
             bandwidths: BTreeMap::new(),
             connection_bandwidth: None,
             pipe_free_at: BTreeMap::new(),
@@ -248,6 +251,7 @@ impl State {
 
     fn open(&mut self, from: HostId, to: HostId) -> PipeId {
         let to = self.stale_addresses.get(&to).copied().unwrap_or(to);
+        *self.dials.entry((from, to)).or_default() += 1;
         let id = self.next_pipe;
         self.next_pipe += 2;
         self.pipes.insert(id, Pipe { from, to, ..Pipe::default() });
