@@ -16,6 +16,8 @@ pub const DOUBT_HEADER: &str = "phantom-in-doubt-since";
 pub const TRY_HEADER: &str = "phantom-try";
 /// The header in which a request to `/readyz` asks after a try by its name. The answer has it too if that try is making progress.
 pub const AT_WORK_HEADER: &str = "phantom-at-work";
+/// An answer has this header while its port is short of places, and a client had better keep only one connection to it.
+pub const CROWDED_HEADER: &str = "phantom-crowded";
 
 /// Something that a client asks for once, though it may have to send the request several times.
 #[derive(Clone, Debug)]

@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_api::ErrorKind::{Refused, Unavailable};
-use phantom_api::{Blob, CHECKSUM_HEADER, Error, Result};
+use phantom_api::ErrorKind::{Busy, Refused, Unavailable};
+use phantom_api::{Blob, CHECKSUM_HEADER, CROWDED_HEADER, Error, Result};
+use phantom_runtime::budget::Budget;
 use phantom_runtime::holders::first_answer;
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::http;
+use crate::turns::Turns;
 
 /// A dead holder refuses at once, but a frozen one is only silent. The next is asked too once this long has passed
 /// without a healthy holder's progress. A large blob may take far longer in all, and must not be fetched twice for that.
@@ -30,12 +31,10 @@ const SLOW_HEAD_START: u32 = 2;
 /// That holds for so many times as long.
 const PATIENCE: u32 = 8;
 
-/// How many blobs are asked of one node at once. A node has room for only so many connections.
-const FETCHES_PER_HOLDER: usize = 8;
-
-/// A busy node may close a connection, so a blob that no holder gave is asked for this many times in all.
-const TRIES: usize = 3;
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// A blob that no holder gave is asked for this many times in all.
+const TRIES: u32 = 3;
+/// The same if a holder is only crowded, and has closed the connection. The pauses then come to about half a minute.
+const TRIES_IN_A_CROWD: u32 = 30;
 
 /// The most bytes of blobs that are kept.
 const CACHE_BYTES: usize = 256 << 20;
@@ -48,7 +47,8 @@ pub struct Nodes {
     suspects: Arc<Mutex<HashSet<String>>>,
     patience: Arc<Mutex<Option<Patience>>>,
     /// By holder, the turns to fetch from it.
-    turns: Arc<Mutex<HashMap<String, Arc<Semaphore>>>>,
+    turns: Arc<Mutex<HashMap<String, Arc<Turns>>>>,
+    budget: Arc<Budget<String>>,
     cache: Arc<Mutex<Cache>>,
     allowance: Option<Arc<Mutex<Allowance>>>,
 }
@@ -109,6 +109,7 @@ impl Nodes {
             suspects: Arc::default(),
             patience: Arc::default(),
             turns: Arc::default(),
+            budget: Arc::default(),
             cache: Arc::default(),
             allowance: None,
         }
@@ -143,13 +144,16 @@ impl Nodes {
     }
 
     async fn fetch_with_retries(self, blob: Blob) -> Result<Bytes> {
-        for _ in 1..TRIES {
-            if let Ok(bytes) = self.race(&blob).await {
-                return Ok(bytes);
+        let mut tries = 1;
+        loop {
+            match self.race(&blob).await {
+                Err(failure) if tries < if failure.kind == Busy { TRIES_IN_A_CROWD } else { TRIES } => {}
+                Err(failure) if failure.kind == Busy => return Err(Unavailable.because(failure.message)),
+                outcome => return outcome,
             }
-            sleep(RETRY_PAUSE).await;
+            http::pause(tries - 1).await;
+            tries += 1;
         }
-        self.race(&blob).await
     }
 
     /// The blob's holders, those under suspicion last.
@@ -160,15 +164,14 @@ impl Nodes {
         holders
     }
 
-    fn turns_at(&self, holder: &str) -> Arc<Semaphore> {
-        let fresh = || Arc::new(Semaphore::new(FETCHES_PER_HOLDER));
-        self.turns.lock().entry(holder.to_owned()).or_insert_with(fresh).clone()
+    fn turns_at(&self, holder: &str) -> Arc<Turns> {
+        self.turns.lock().entry(holder.to_owned()).or_default().clone()
     }
 
     async fn race(&self, blob: &Blob) -> Result<Bytes> {
         // The wait for a turn comes before the head start, or a queue here would look like a slow node.
         let turns = self.turns_at(self.preferred_holders(blob).first().map_or("", |holder| holder));
-        let _turn = turns.acquire().await.expect("it is never closed");
+        let _turn = turns.take().await;
 
         let received = AtomicU64::new(0);
         self.first_answer(blob, &received, |holder| self.fetch_from(holder, &blob.name, &received)).await
@@ -194,7 +197,7 @@ impl Nodes {
             }
         };
         let head_start = |place: usize| async move {
-            self.head_start(received).await;
+            self.head_start(&self.turns_at(holders[place]), received).await;
             self.suspects.lock().insert(holders[place].clone());
             if place > 0 && place + 1 == holders.len() {
                 all_late_at.get_or_init(Instant::now);
@@ -216,17 +219,19 @@ impl Nodes {
         if let Some((_, refusal)) = failures.iter().find(|failure| is_final(failure)) {
             return Err(refusal.clone());
         }
+        let kind = if failures.iter().any(|(_, failure)| failure.kind == Busy) { Busy } else { Unavailable };
         let failures =
             Vec::from_iter(failures.iter().map(|(holder, failure)| format!("{holder}: {failure}")));
-        Err(Unavailable.because(format!("no holder of a part answered ({})", failures.join("; "))))
+        Err(kind.because(format!("no holder of a part answered ({})", failures.join("; "))))
     }
 
-    /// Returns once a holder that has just been asked is late. Its bytes are added to `received` as they arrive.
-    async fn head_start(&self, received: &AtomicU64) {
+    /// Returns once a holder that has just been asked is late. Its bytes are added to `received` as they arrive. One that is
+    /// crowded has longer, since the loser of a race loses its connection.
+    async fn head_start(&self, turns: &Turns, received: &AtomicU64) {
         let asked_at = Instant::now();
         let is_patient = |it: Patience| Instant::now() < it.until.min(asked_at + it.head_start);
         loop {
-            sleep(HEAD_START).await;
+            sleep(HEAD_START * turns.restraint()).await;
             if received.swap(0, Relaxed) < HEALTHY_BYTES_A_HEAD_START
                 && !self.patience.lock().is_some_and(is_patient)
             {
@@ -251,7 +256,14 @@ impl Nodes {
     ) -> Result<Bytes, (&'h str, Error)> {
         let fetch = async {
             let request = self.http.get(format!("{holder}/v1/blobs/{name}"));
-            let response = http::send_patiently(request, holder, ANSWER_TIMEOUT).await?;
+            let response = match http::send_patiently(request, holder, ANSWER_TIMEOUT).await {
+                Err(failure) if failure.was_hung_up_on => {
+                    self.turns_at(holder).note_answer(true);
+                    return Err(Busy.because(failure.error.message));
+                }
+                answer => answer?,
+            };
+            self.turns_at(holder).note_answer(response.headers().contains_key(CROWDED_HEADER));
             let checksum =
                 response.headers().get(CHECKSUM_HEADER).and_then(|sum| sum.to_str().ok()?.parse().ok());
             if let Some(allowance) = self.allowance.as_ref().filter(|_| response.status().is_success()) {
@@ -264,7 +276,12 @@ impl Nodes {
             }
             Ok(bytes)
         };
-        fetch.await.map_err(|failure| (holder, failure))
+        let came_to_nothing =
+            |outcome: &Result<Bytes>| outcome.as_ref().is_err_and(|failure| failure.kind == Busy);
+        self.budget
+            .request(&holder.to_owned(), fetch, came_to_nothing)
+            .await
+            .map_err(|failure| (holder, failure))
     }
 }
 

@@ -1,5 +1,6 @@
 //! One request and its answer, with any failure as the API's [`Error`].
 
+use std::io;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
@@ -17,6 +18,42 @@ const LONGEST_STALL: Duration = Duration::from_secs(5);
 
 /// How long an idle connection is kept. Servers close theirs later.
 const KEEP_IDLE: Duration = Duration::from_secs(20);
+
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_millis(1600);
+
+/// Why a request has had no answer.
+pub struct NoAnswer {
+    pub error: Error,
+    /// Whether the server took the connection and then closed it, as one does that has too many.
+    pub was_hung_up_on: bool,
+}
+
+impl From<NoAnswer> for Error {
+    fn from(failure: NoAnswer) -> Self {
+        failure.error
+    }
+}
+
+impl From<reqwest::Error> for NoAnswer {
+    fn from(error: reqwest::Error) -> Self {
+        use io::ErrorKind::{BrokenPipe, ConnectionReset, UnexpectedEof};
+        let is_hang_up =
+            |error: &io::Error| matches!(error.kind(), BrokenPipe | ConnectionReset | UnexpectedEof);
+        let was_hung_up_on = match error.is_connect() {
+            true => causes(&error).filter_map(|cause| cause.downcast_ref()).any(is_hang_up),
+            false => error.is_request(),
+        };
+        Self { error: describe(error), was_hung_up_on }
+    }
+}
+
+/// Waits before a request is repeated. The pause doubles with its earlier `repeats`, and differs from client to client.
+pub async fn pause(repeats: u32) {
+    let longest = LONGEST_PAUSE.min(FIRST_PAUSE.saturating_mul(2u32.saturating_pow(repeats)));
+    let random = getrandom::u32().expect("the operating system has randomness");
+    sleep(longest.mul_f64(0.5 + f64::from(random) / f64::from(u32::MAX) / 2.0)).await;
+}
 
 /// An HTTP client that trusts only the cluster's `authority`, given in PEM.
 pub fn client(authority: Option<&[u8]>) -> Result<Client> {
@@ -37,7 +74,11 @@ pub async fn send(request: RequestBuilder, limit: Duration) -> Result<Response> 
 }
 
 /// As [`send`], but the `limit` begins again whenever the `server` says that the request is making progress.
-pub async fn send_patiently(request: RequestBuilder, server: &str, limit: Duration) -> Result<Response> {
+pub async fn send_patiently(
+    request: RequestBuilder,
+    server: &str,
+    limit: Duration,
+) -> Result<Response, NoAnswer> {
     let name = fresh_key();
     let (client, request) = request.header(TRY_HEADER, &name).build_split();
     let is_at_work = async || {
@@ -54,8 +95,8 @@ pub async fn send_patiently(request: RequestBuilder, server: &str, limit: Durati
     let silence = async { while timeout(limit, sign_of_work()).await.is_ok() {} };
     tokio::select! {
         biased;
-        answer = client.execute(request.map_err(describe)?) => answer.map_err(describe),
-        () = silence => Err(Unavailable.because(format!("no answer in {limit:?}"))),
+        answer = client.execute(request?) => Ok(answer?),
+        () = silence => Err(NoAnswer { error: Unavailable.because(format!("no answer in {limit:?}")), was_hung_up_on: false }),
     }
 }
 
@@ -92,6 +133,13 @@ pub async fn read_counting(
 /// Gives only the root cause, since the outer errors repeat the URL, which may hold a signed name.
 fn describe(error: reqwest::Error) -> Error {
     let kind = if error.is_builder() { Invalid } else { Unavailable };
-    let causes = std::iter::successors(Some(&error as &dyn std::error::Error), |error| error.source());
-    kind.because(causes.last().unwrap_or(&error))
+    kind.because(causes(&error).last().unwrap_or(&error))
+}
+
+/// An I/O error that wraps another does not give that as its source.
+fn causes(error: &reqwest::Error) -> impl Iterator<Item = &(dyn std::error::Error + 'static)> {
+    std::iter::successors(Some(error as &dyn std::error::Error), |&error| {
+        let wrapped = error.downcast_ref().and_then(io::Error::get_ref);
+        wrapped.map(|inner| inner as &dyn std::error::Error).or_else(|| error.source())
+    })
 }

@@ -28,7 +28,8 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const ANSWER_TIMEOUT: Duration = Duration::from_secs(12);
 /// How long a leader that still says that it leads may take over an answer that grows with the catalogue.
 const SLOW_ANSWER_TIMEOUT: Duration = Duration::from_secs(3600);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// The pauses between tries double each time that a request has been failing for so much longer.
+const PAUSES_DOUBLE_IN: Duration = Duration::from_secs(4);
 
 /// The coordinators of one cluster, as a client knows them.
 pub struct Coordinators {
@@ -172,8 +173,9 @@ impl Coordinators {
             };
             // The first try may have made progress for any time before it failed.
             let time_at_work = *time_at_work.get_or_insert(start.elapsed().saturating_sub(ANSWER_TIMEOUT));
-            self.give_up_if_overdue(start.elapsed() - time_at_work, failure)?;
-            sleep(RETRY_PAUSE).await;
+            let failing_for = start.elapsed() - time_at_work;
+            self.give_up_if_overdue(failing_for, failure)?;
+            http::pause(failing_for.div_duration_f64(PAUSES_DOUBLE_IN) as u32).await;
         }
     }
 

@@ -12,6 +12,7 @@ mod http;
 mod leader;
 pub mod results;
 mod tls;
+mod turns;
 
 use std::sync::Arc;
 

@@ -5,6 +5,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use phantom_catalogue::Catalogue;
 use phantom_protocol::{Hello, Order, Report, STRETCH, Silence, heartbeat};
@@ -84,9 +85,19 @@ pub async fn serve(
     let Some(Report::Hello(mut hello)) = receive_long(&mut reports, &mut orders, silence).await else {
         return;
     };
-    let greeting = leadership.greetings.read().await;
     // A node that is welcomed writes down the cluster's id, which must therefore be durable here first.
-    if leadership.confirm().await.is_err() {
+    let confirm = async { (leadership.greetings.read().await, leadership.confirm().await) };
+    // A caller that heard nothing meanwhile would hang up, and bring its whole greeting again.
+    let reassure = async {
+        sleep(heartbeat(timeout)).await;
+        while !matches!(*hello, Hello::Node(_))
+            || orders.send(&Order::Heartbeat).now_or_never().is_some_and(|sent| sent.is_ok())
+        {
+            sleep(heartbeat(timeout)).await;
+        }
+    };
+    let (greeting, confirmed) = tokio::select! { biased; it = confirm => it, () = reassure => return };
+    if confirmed.is_err() {
         drop(greeting);
         if let Hello::Node(hello) = *hello {
             leadership.recall(&hello, orders, reports).await;

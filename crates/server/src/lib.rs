@@ -21,6 +21,7 @@ mod listen;
 mod metrics;
 mod paced;
 mod paths;
+mod places;
 mod routes;
 mod strict_json;
 mod trace;

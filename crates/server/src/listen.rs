@@ -1,29 +1,38 @@
 //! Serves routes on a socket, over TLS or not, with a bound on what connections can cost.
 //!
 //! A new connection counts among the *strangers* until a request on it shows a valid token or a signed name.
-//! The route then calls [`Connection::belongs_to`], and from there on it counts among its user's. Each group has
-//! a [`ConnectionLimit`] of its own, so a flood of strangers never closes a user's connection.
+//! The route then calls [`Connection::belongs_to`], and from there on it counts among its user's. Strangers have
+//! a [`ConnectionLimit`] and users their [`Places`], so a flood of strangers never closes a user's connection.
 
 use std::net::IpAddr;
+use std::pin::Pin;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::{Body, Bytes, HttpBody};
+use axum::http::HeaderValue;
 use axum::middleware::from_fn_with_state;
+use futures::TryFutureExt;
+use hyper::body::{Frame, SizeHint};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use phantom_transport::{ConnectionLimit, Eviction, Place, party_at};
+use parking_lot::Mutex;
+use phantom_api::CROWDED_HEADER;
+use phantom_transport::{ConnectionLimit, Eviction, party_at};
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::rustls::ServerConfig;
 
 use crate::at_work;
 use crate::paced::Paced;
+use crate::places::{Place, Places};
 
 /// How long a connection may stay open without asking for anything.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
@@ -50,7 +59,7 @@ pub async fn serve(
 ) {
     let routes = routes.layer(from_fn_with_state(at_work::Names::default(), at_work::track));
     let strangers = ConnectionLimit::for_strangers(max_strangers, CLIENT_PATIENCE);
-    let users = ConnectionLimit::new(2 * max_strangers);
+    let users = Places::new(2 * max_strangers);
     loop {
         let (socket, peer) = match listener.accept().await {
             Ok(accepted) => accepted,
@@ -61,9 +70,11 @@ pub async fn serve(
             }
         };
         let eviction = Eviction::default();
-        let place = strangers.admit(Some(party_at(peer.ip())), &eviction).await;
+        let host = party_at(peer.ip());
+        let place = strangers.admit((host, Stage::Silent), &eviction).await;
         let standing = Arc::new(Mutex::new(Standing::Stranger(place)));
-        let connection = Connection { standing, eviction, users: users.clone() };
+        let connection =
+            Connection { host, standing, eviction, users: users.clone(), has_answered: Arc::default() };
         tokio::spawn(connection.run(socket, tls.clone(), routes.clone()));
     }
 }
@@ -95,31 +106,90 @@ pub fn serve_apart(
 /// The connection that a request came on. Routes find it among the request's extensions.
 #[derive(Clone)]
 pub(crate) struct Connection {
+    host: IpAddr,
     standing: Arc<Mutex<Standing>>,
     eviction: Eviction,
-    users: ConnectionLimit<String>,
+    users: Arc<Places>,
+    /// Whether the last of an answer has been handed over to be written, and may not have left yet.
+    has_answered: Arc<AtomicBool>,
 }
 
 /// The limit that a connection counts against.
 enum Standing {
-    Stranger(Place<Option<IpAddr>>),
-    User(Place<String>),
+    Stranger(phantom_transport::Place<(IpAddr, Stage)>),
+    User(Place),
     Closed,
 }
 
+/// How far a stranger has come. Behind a proxy all have one address, and a flood then closes only those that have come as far as it.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Stage {
+    Silent,
+    Spoken,
+    Encrypted,
+    /// It has proved whose it is, and waits for a place.
+    Known,
+}
+
+/// The body of an answer, which tells its connection when all of it has been taken.
+struct Answer(Body, Arc<AtomicBool>);
+
+impl HttpBody for Answer {
+    type Data = Bytes;
+    type Error = axum::Error;
+
+    fn poll_frame(
+        mut self: Pin<&mut Self>,
+        cx: &mut Context,
+    ) -> Poll<Option<Result<Frame<Bytes>, axum::Error>>> {
+        Pin::new(&mut self.0).poll_frame(cx)
+    }
+
+    fn is_end_stream(&self) -> bool {
+        self.0.is_end_stream()
+    }
+
+    fn size_hint(&self) -> SizeHint {
+        self.0.size_hint()
+    }
+}
+
+impl Drop for Answer {
+    fn drop(&mut self) {
+        self.1.store(true, Relaxed);
+    }
+}
+
 impl Connection {
-    /// Notes that a request has proved to be this user's. The connection stays that of its first user.
+    /// Notes that a request has proved to be this user's, and waits for a place. The connection stays that of its first user.
     pub async fn belongs_to(&self, user: &str) {
-        let mut standing = self.standing.lock().await;
-        match &mut *standing {
-            Standing::User(place) => place.renew(),
-            Standing::Stranger(_) => {
-                let place = self.users.admit(user.to_owned(), &self.eviction).await;
-                if let Standing::Stranger(old) = std::mem::replace(&mut *standing, Standing::User(place)) {
-                    old.authenticated();
-                }
-            }
-            Standing::Closed => {}
+        match &*self.standing.lock() {
+            Standing::Stranger(place) => place.note_honest(),
+            Standing::User(_) | Standing::Closed => return,
+        }
+        self.reach(Stage::Known);
+        let place = self.users.admit(user, &self.eviction).await;
+        if let standing @ Standing::Stranger(_) = &mut *self.standing.lock() {
+            *standing = Standing::User(place);
+        }
+    }
+
+    fn reach(&self, stage: Stage) {
+        if let Standing::Stranger(place) = &mut *self.standing.lock() {
+            place.move_to((self.host, stage));
+        }
+    }
+
+    fn set_busy(&self, is_busy: bool) {
+        self.has_answered.store(false, Relaxed);
+        if let Standing::User(place) = &mut *self.standing.lock() {
+            place.set_busy(is_busy);
+        }
+    }
+
+    fn note_flush(&self) {
+        if self.has_answered.load(Relaxed) {
+            self.set_busy(false);
         }
     }
 
@@ -128,12 +198,16 @@ impl Connection {
         let _ = socket.set_nodelay(true);
         let answer = Box::pin(async {
             let mut socket = socket;
-            let stream = Paced::new(&mut socket);
+            let Ok(Ok(1)) = timeout(IDLE_TIMEOUT, socket.peek(&mut [0])).await else { return };
+            self.reach(Stage::Spoken);
+            let own = self.clone();
+            let stream = Paced::new(&mut socket, move || own.note_flush());
             match tls {
                 None => self.answer(stream, routes).await,
                 Some(tls) => {
                     if let Ok(Ok(stream)) = timeout(IDLE_TIMEOUT, TlsAcceptor::from(tls).accept(stream)).await
                     {
+                        self.reach(Stage::Encrypted);
                         self.answer(stream, routes).await;
                     }
                 }
@@ -141,14 +215,20 @@ impl Connection {
             let _ = timeout(LINGER, discard_input(&mut socket)).await;
         });
         tokio::select! { biased; () = self.eviction.happened() => {}, () = answer => {} }
-        *self.standing.lock().await = Standing::Closed;
+        *self.standing.lock() = Standing::Closed;
     }
 
     async fn answer(&self, stream: impl AsyncRead + AsyncWrite + Unpin + Send, routes: Router) {
         let routes = TowerToHyperService::new(routes);
         let service = service_fn(|mut request: hyper::Request<_>| {
             request.extensions_mut().insert(self.clone());
-            routes.call(request)
+            self.set_busy(true);
+            routes.call(request).map_ok(|mut response: axum::response::Response| {
+                if self.users.is_crowded() {
+                    response.headers_mut().insert(CROWDED_HEADER, HeaderValue::from_static("1"));
+                }
+                response.map(|body| Answer(body, self.has_answered.clone()))
+            })
         });
         let served = http1::Builder::new()
             .timer(TokioTimer::new())
@@ -181,9 +261,7 @@ mod tests {
 
     use super::*;
 
-    /// An open bug: see `journal/bugs/downloads-evict-each-other.md`.
     #[tokio::test]
-    #[should_panic = "an answer is cut off"]
     async fn a_user_who_finds_the_port_full_costs_no_other_an_answer() {
         const PLACES: usize = 2;
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -215,5 +293,52 @@ mod tests {
             let _ = socket.read_to_string(&mut answer).await;
             assert!(answer.starts_with("HTTP/1.1 200"), "an answer is cut off: {answer:?}");
         }
+    }
+
+    async fn serve_users(max_strangers: usize) -> std::net::SocketAddr {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let address = listener.local_addr().unwrap();
+        let route = |Extension(connection): Extension<Connection>, user: axum::http::Uri| async move {
+            connection.belongs_to(user.path()).await;
+            "the end"
+        };
+        tokio::spawn(serve(listener, None, Router::new().route("/{user}", get(route)), max_strangers));
+        address
+    }
+
+    /// Sends the rest of a request, and reads the answer.
+    async fn ask(socket: &mut TcpStream, rest: &str) -> String {
+        socket.write_all(format!("{rest} HTTP/1.1\r\nHost: node\r\n\r\n").as_bytes()).await.unwrap();
+        let mut answer = Vec::new();
+        while !answer.ends_with(b"the end") {
+            assert!(socket.read_buf(&mut answer).await.is_ok_and(|len| len > 0), "it has been closed");
+        }
+        String::from_utf8(answer).unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_connection_whose_answer_has_left_gives_way_and_the_newcomer_hears_of_the_crowd() {
+        let address = serve_users(1).await;
+        let mut sockets = Vec::new();
+        for user in 0..3 {
+            let mut socket = TcpStream::connect(address).await.unwrap();
+            assert_eq!(ask(&mut socket, &format!("GET /{user}")).await.contains(CROWDED_HEADER), user == 2);
+            sockets.push(socket);
+        }
+        assert_eq!(sockets[0].read(&mut [0]).await.unwrap(), 0);
+        ask(&mut sockets[1], "GET /1").await;
+    }
+
+    #[tokio::test]
+    async fn a_silent_flood_from_a_users_own_address_does_not_close_her_slow_request() {
+        let address = serve_users(4).await;
+        let mut slow = TcpStream::connect(address).await.unwrap();
+        slow.write_all(b"GET ").await.unwrap();
+        let mut flood = Vec::new();
+        for _ in 0..20 {
+            flood.push(TcpStream::connect(address).await.unwrap());
+        }
+        assert_eq!(flood[10].read(&mut [0]).await.unwrap(), 0);
+        ask(&mut slow, "/ann").await;
     }
 }

@@ -23,11 +23,13 @@ pub(crate) struct Paced<S> {
     allowance: Duration,
     /// While a write is blocked, the timer that ends with the allowance.
     stall: Option<Pin<Box<Sleep>>>,
+    on_flush: Box<dyn Fn() + Send>,
 }
 
 impl<S> Paced<S> {
-    pub fn new(stream: S) -> Self {
-        Self { stream, allowance: LONGEST_STALL, stall: None }
+    /// `on_flush` is called whenever the stream's writer has nothing left in its own buffers.
+    pub fn new(stream: S, on_flush: impl Fn() + Send + 'static) -> Self {
+        Self { stream, allowance: LONGEST_STALL, stall: None, on_flush: Box::new(on_flush) }
     }
 
     /// Charges the allowance for the outcome of a write.
@@ -81,6 +83,7 @@ impl<S: AsyncWrite + Unpin> AsyncWrite for Paced<S> {
     }
 
     fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        (self.on_flush)();
         Pin::new(&mut self.get_mut().stream).poll_flush(context)
     }
 
@@ -103,7 +106,7 @@ mod tests {
                 sleep(Duration::from_secs(1)).await;
             }
         });
-        Paced::new(server).write_all(&vec![0; 4 << 20]).await
+        Paced::new(server, || ()).write_all(&vec![0; 4 << 20]).await
     }
 
     #[tokio::test(start_paused = true)]

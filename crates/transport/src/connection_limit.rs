@@ -2,7 +2,7 @@
 //!
 //! Refusing new connections at the limit would hand the port to whoever fills it first. So a new connection
 //! always gets a [`Place`], and at the limit another is evicted for it: the oldest of whichever *party* holds
-//! the most. A party is an IP address for connections that have not authenticated, and a user for those that have.
+//! the most. A party is an IP address, or those of its connections that have come equally far.
 //!
 //! A thousand honest peers may dial in the same instant, and they must not evict each other in the middle of
 //! their handshakes. So a connection is safe for a grace period, during which newcomers wait in the kernel's
@@ -74,14 +74,6 @@ pub struct Place<P: Ord> {
     ticket: u64,
 }
 
-impl ConnectionLimit<Option<IpAddr>> {
-    /// A limit for connections that have not authenticated yet. Their parties come from [`party_at`]. An honest
-    /// caller gives up if it hears nothing for as long as its `patience`.
-    pub fn for_strangers(capacity: usize, patience: Duration) -> Self {
-        Self::with_grace(capacity, patience / GRACES_IN_PATIENCE)
-    }
-}
-
 /// The party of a connection from this address. One IPv6 host can use a whole /64, so that counts as one.
 pub fn party_at(address: IpAddr) -> IpAddr {
     match address.to_canonical() {
@@ -91,12 +83,10 @@ pub fn party_at(address: IpAddr) -> IpAddr {
 }
 
 impl<P: Ord + Clone> ConnectionLimit<P> {
-    /// A limit with no grace period, for connections that have authenticated.
-    pub fn new(capacity: usize) -> Self {
-        Self::with_grace(capacity, Duration::ZERO)
-    }
-
-    fn with_grace(capacity: usize, grace: Duration) -> Self {
+    /// A limit for connections that have not authenticated yet. Their parties come from [`party_at`]. An honest
+    /// caller gives up if it hears nothing for as long as its `patience`.
+    pub fn for_strangers(capacity: usize, patience: Duration) -> Self {
+        let grace = patience / GRACES_IN_PATIENCE;
         assert!(capacity > 0, "a limit leaves room for one connection");
         let state = State {
             parties: BTreeMap::new(),
@@ -182,15 +172,21 @@ impl<P: Ord + Clone> State<P> {
 impl<P: Ord + Clone> Place<P> {
     /// Gives the place up because its connection has authenticated, which lengthens the grace period.
     pub fn authenticated(self) {
+        self.note_honest();
+    }
+
+    /// As [`authenticated`](Self::authenticated), for a connection that needs the place a little longer.
+    pub fn note_honest(&self) {
         let mut state = self.limit.state.lock();
         state.grace = (state.grace * 2).min(state.longest_grace);
     }
 
-    /// Makes this its party's youngest connection, so that idle ones are evicted before it.
-    pub fn renew(&mut self) {
+    /// Makes this the youngest connection of another party.
+    pub fn move_to(&mut self, party: P) {
         let mut state = self.limit.state.lock();
         if let Some(holder) = state.remove(&self.party, self.ticket) {
-            self.ticket = state.insert(self.party.clone(), holder.eviction);
+            self.ticket = state.insert(party.clone(), holder.eviction);
+            self.party = party;
         }
     }
 }

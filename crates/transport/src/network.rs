@@ -15,6 +15,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::calls::Pacer;
 use crate::pipes::Pipes;
 use crate::silence::{Arbiter, Arrivals, Patience, SilenceTimeout, await_reply};
 use crate::sockets::{Connection, Port, Sockets, Tcp};
@@ -38,7 +39,7 @@ pub(crate) type Opening = (Purpose, Address);
 /// What a connection is for.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// The caller gives its timeout, so that the server can send keep-alives often enough.
+    /// The caller gives its timeout, so that the server can show life often enough.
     Calls {
         silence_timeout: Duration,
     },
@@ -62,6 +63,8 @@ pub struct Network {
     pub(crate) patience: Patience,
     /// The peers to which a link of the mesh has been dialled since any dial last got through.
     pub(crate) unreached: Arc<Mutex<BTreeSet<Address>>>,
+    pub(crate) outward_pings: Pacer,
+    pub(crate) inward_pings: Pacer,
     pub(crate) max_strangers: usize,
     pub(crate) link_threads: Arc<[Handle]>,
 }
@@ -87,6 +90,8 @@ impl Network {
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
             patience: Patience::default(),
             unreached: Arc::default(),
+            outward_pings: Pacer::default(),
+            inward_pings: Pacer::default(),
             max_strangers: DEFAULT_MAX_STRANGERS,
             link_threads: Arc::default(),
         }

@@ -15,7 +15,7 @@ use futures::future::BoxFuture;
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 
-use crate::calls::{EncodedRequest, EncodedResponse, answer_calls};
+use crate::calls::{EncodedRequest, EncodedResponse, Pacer, answer_calls};
 use crate::frame::{self, invalid};
 use crate::member_hosts::MemberHosts;
 use crate::network::{Opening, Purpose, read_opening};
@@ -58,7 +58,7 @@ impl Server {
     }
 
     /// Answers requests of type `R`, any number at once. A handler is dropped when its caller leaves, so a step that must
-    /// not be cut short needs a task of its own. It runs in the scope of a [progress](phantom_runtime::progress), which its caller inherits.
+    /// not be cut short needs a task of its own.
     pub fn handle<R, F>(mut self, handler: impl Fn(R, Vec<Bytes>) -> F + Send + Sync + 'static) -> Self
     where
         R: Request,
@@ -142,7 +142,7 @@ impl Server {
                         members.add(host);
                         // Its caller takes the handshake for ended, so it must not be evicted any more.
                         let opening = read_opening(&mut connection).await?;
-                        server.serve_connection(connection, opening).await
+                        server.serve_connection(connection, opening, network.inward_pings).await
                     };
                     connections.spawn(served.map(|ended| {
                         if let Err(error) = ended {
@@ -163,6 +163,7 @@ impl Server {
         self: Arc<Self>,
         connection: Connection,
         (purpose, dialled): Opening,
+        pacer: Pacer,
     ) -> io::Result<()> {
         let other = self.address.as_ref().filter(|&own| *own != dialled);
         let refusal = other.map(|own| format!("the address {dialled} leads to another node, {own}"));
@@ -173,7 +174,7 @@ impl Server {
                     let refusal = refusal.clone();
                     async move { server.reply(refusal, request, bulk).await }
                 };
-                return Err(answer_calls(connection, silence_timeout, answer).await);
+                return Err(answer_calls(connection, silence_timeout, pacer, answer).await);
             }
             _ if refusal.is_some() => return Err(invalid(refusal.unwrap_or_default())),
             Purpose::Session => {

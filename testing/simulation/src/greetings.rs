@@ -26,7 +26,7 @@ pub fn nodes_return_before_the_store(seed: u64) -> Result<(JobStatus, phantom_ap
     let world = &mut client.world;
     cut(world, &[leader], &[STORE], true);
     (0..world.coordinators().start).for_each(|node| world.start(node));
-    // After a failure timeout a node hangs up and calls again.
+    // It may outlast a failure timeout, after which a node that heard nothing would hang up.
     let outage = world.random.random_range(FAILURE_TIMEOUT / 8..FAILURE_TIMEOUT * 3 / 2);
     client.wait(outage)?;
 

@@ -31,9 +31,9 @@ pub enum LinkFault {
     StaleAddress,
     /// Only small packets get from the first to the second.
     LargePacketsLost,
-    /// The first keeps the connections that it has, and can have no more.
+    /// The first keeps its links and its session, and can have no more.
     NoDescriptors,
-    /// The same, but it has only its connections for calls, and those are fresh enough to be used again.
+    /// The same, but it has only its connections for calls.
     NoDescriptorsForWork,
     /// Of two coordinators, the one that has led cannot reach the first or its partner.
     LeaderCutFromPartners,
@@ -69,7 +69,9 @@ pub fn batches_despite(fault: LinkFault, seed: u64) -> Result<Tally> {
         workload.client.world.network.lock().break_work_connections(first);
     } else {
         lasts.set(true);
-        // The connections that the load has left open grow too old to be used again.
+        workload.client.wait(Duration::from_secs(1))?;
+        // Calls must meet the fault too, which those on the load's connections might not.
+        workload.client.world.network.lock().break_call_connections(0..nodes);
         workload.client.wait(Duration::from_secs(130))?;
     }
     let mut groups = [1, nodes as u32];

@@ -277,6 +277,21 @@ async fn a_blob_is_asked_for_again_when_its_only_holder_closes_the_connection() 
 }
 
 #[tokio::test]
+async fn a_holder_that_keeps_closing_connections_is_waited_for_and_one_that_lacks_the_blob_is_not() {
+    for (failure, is_waited_for) in
+        [((|| Act::HangUp) as fn() -> Act, true), (|| Act::Refuse(ErrorKind::NotFound), false)]
+    {
+        let tries = Mutex::new(0);
+        let holder = peer(move |_| {
+            *tries.lock() += 1;
+            if *tries.lock() <= 4 { failure() } else { Act::Blob { bytes: "right", checksum_of: "right" } }
+        });
+        let blob = Blob { name: "part".into(), holders: vec![holder.await] };
+        assert_eq!(client(&[]).blob(&blob).await.is_ok(), is_waited_for);
+    }
+}
+
+#[tokio::test]
 async fn a_job_that_is_removed_during_a_wait_is_not_passed_over() {
     let batch = |states: &[(u64, &str)]| {
         let job = |&(id, state): &(u64, &str)| {

@@ -6,12 +6,11 @@ use std::task::Poll;
 use std::time::Duration;
 
 use bytes::Bytes;
-use phantom_runtime::progress::Progress;
 use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::streams::{End, Stream, Streams};
-use super::{EncodedRequest, EncodedResponse, IDLE_TIMEOUT, message, wire};
+use super::{EncodedRequest, EncodedResponse, IDLE_TIMEOUT, Pacer, message, wire};
 use crate::silence::Arrivals;
 use crate::sockets::Connection;
 
@@ -19,26 +18,28 @@ use crate::sockets::Connection;
 pub(crate) async fn answer_calls<F>(
     connection: Connection,
     callers_timeout: Duration,
+    pacer: Pacer,
     answer: impl Fn(EncodedRequest, Vec<Bytes>) -> F + Clone + Send + 'static,
 ) -> io::Error
 where
     F: Future<Output = (EncodedResponse, Vec<Bytes>)> + Send + 'static,
 {
     let arrivals = connection.arrivals.clone();
-    let streams = Streams::new(End::Server);
+    let tick = callers_timeout / 8;
+    let streams = Streams::new(End::Server(pacer, tick));
     let mut calls = JoinSet::new();
-    let accept = |stream, progress: Progress| {
+    let accept = |stream| {
         while calls.try_join_next().is_some() {}
-        calls.spawn(progress.scope(answer_call(stream, answer.clone())));
+        calls.spawn(answer_call(stream, answer.clone()));
     };
     tokio::select! {
         biased;
         error = wire::carry(connection, &streams, accept) => error,
-        () = echo(&arrivals, &streams, callers_timeout / 8) => io::ErrorKind::TimedOut.into(),
+        () = echo(&arrivals, &streams, tick) => io::ErrorKind::TimedOut.into(),
     }
 }
 
-/// Sends keep-alives for as long as the caller is heard. Returns once it has long been silent.
+/// Shows life for as long as the caller is heard, since its ping may be stuck behind what it sends. Returns once it has long been silent.
 ///
 /// It must be polled after whatever reads the socket, in the same task.
 async fn echo(arrivals: &Arrivals, streams: &Streams, period: Duration) {
@@ -46,7 +47,7 @@ async fn echo(arrivals: &Arrivals, streams: &Streams, period: Duration) {
         |echoed| poll_fn(move |_| if arrivals.count() == echoed { Poll::Pending } else { Poll::Ready(()) });
     loop {
         sleep(period).await;
-        streams.keep_alive();
+        streams.show_life();
         if timeout(IDLE_TIMEOUT + 8 * period, news(arrivals.count())).await.is_err() {
             return;
         }

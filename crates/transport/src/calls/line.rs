@@ -13,7 +13,7 @@ use tokio::task::{AbortHandle, unconstrained};
 use tokio::time::sleep;
 
 use super::streams::{End, Streams};
-use super::{EncodedRequest, EncodedResponse, IDLE_TIMEOUT, MOST_CALLS, message, wire};
+use super::{EncodedRequest, EncodedResponse, IDLE_TIMEOUT, MOST_CALLS, Pacer, message, wire};
 use crate::network::Purpose;
 use crate::silence::{Arrivals, SilenceTimeout};
 use crate::{Address, Network};
@@ -51,7 +51,7 @@ impl Line {
         Self { dialled: dialled.shared(), state, task }
     }
 
-    /// Whether it has ended or met silence. Each of its calls still has its own whole timeout, but new ones need another line.
+    /// Whether it has ended, met silence or been refused. Each of its calls still has its own whole timeout, but new ones need another line.
     pub fn is_retired(&self) -> bool {
         self.state.is_retired.load(Relaxed) || self.task.is_finished()
     }
@@ -72,8 +72,10 @@ impl Line {
             let _place = unconstrained(places.acquire()).await;
             let stream = streams.open(pieces);
             call_began.notify_one();
-            let answer = message::receive(&stream).await?;
+            let answer: (EncodedResponse, _) = message::receive(&stream).await?;
             stream.finish();
+            // The address may have led to another node, and lead to the right one by the next dial.
+            is_retired.fetch_or(matches!(answer, (Err(_), _)), Relaxed);
             Ok(answer)
         };
         tokio::select! {
@@ -106,19 +108,19 @@ impl State {
         let _ = tell.send(Ok(()));
         let error = tokio::select! {
             biased;
-            error = wire::carry(connection, &self.streams, |_, _| unreachable!("only a caller opens streams")) => error,
-            error = self.keep_alive() => error,
+            error = wire::carry(connection, &self.streams, |_| unreachable!("only a caller opens streams")) => error,
+            error = self.keep_alive(&network.outward_pings) => error,
         };
         self.is_retired.store(true, Relaxed);
         self.streams.fail(error);
     }
 
     /// Lets the server hear this end: often while a call is open, and otherwise seldom. Returns if an idle line is silent.
-    async fn keep_alive(&self) -> io::Error {
+    async fn keep_alive(&self, pacer: &Pacer) -> io::Error {
         loop {
             tokio::select! {
                 biased;
-                () = self.call_began.notified() => self.tick_while_calls_are_open().await,
+                () = self.call_began.notified() => self.ping_while_calls_are_open(pacer).await,
                 error = self.idle() => return error,
             }
         }
@@ -128,7 +130,7 @@ impl State {
         loop {
             sleep(IDLE_TIMEOUT / 4).await;
             let before = self.arrivals.count();
-            self.streams.keep_alive();
+            self.streams.ping();
             let error = self.silence_timeout.elapse().await;
             if self.arrivals.count() == before {
                 return error;
@@ -136,17 +138,27 @@ impl State {
         }
     }
 
-    async fn tick_while_calls_are_open(&self) {
+    async fn ping_while_calls_are_open(&self, pacer: &Pacer) {
+        let tick = self.silence_timeout.base / 8;
+        let mut arrivals_at_ping = None;
         loop {
-            let before = self.arrivals.count();
-            sleep(self.silence_timeout.base / 8).await;
+            sleep(tick).await;
             if self.streams.are_idle() {
                 return;
             }
-            self.streams.keep_alive();
-            if self.arrivals.count() != before {
-                self.streams.note_link_at_work();
+            // A second ping would only queue behind one that has had no answer.
+            if arrivals_at_ping == Some(self.arrivals.count()) {
+                continue;
             }
+            let mut delay = pacer.book(tick).max(self.streams.take_delay());
+            while !delay.is_zero() {
+                sleep(delay.min(tick)).await;
+                delay = delay.saturating_sub(tick);
+                // A peer that has not been asked is not silent.
+                self.arrivals.note();
+            }
+            self.streams.ping();
+            arrivals_at_ping = Some(self.arrivals.count());
         }
     }
 }

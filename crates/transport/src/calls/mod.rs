@@ -3,13 +3,14 @@
 //! A client has one lasting connection to each peer, its [`line`], and each call is one of that connection's [`streams`]. Giving a
 //! call up resets its stream, ends its handler, and closes nothing.
 //!
-//! While a call is open the caller sends keep-alives, and the server sends its own for as long as it hears anything. So a link
-//! that is dead one way falls silent both ways, which is how a caller tells it from a slow answer. The server's also carry each
-//! handler's [progress](phantom_runtime::progress), which the caller inherits.
+//! While a call is open the caller pings, and the server speaks only when it has heard something. So a link that is dead one way
+//! falls silent both ways, which is how a caller tells it from a slow answer. The [`pacer`] of either end puts pings off when
+//! there are many, and that time counts as no silence.
 
 mod answering;
 mod line;
 mod message;
+mod pacer;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::answering::answer_calls;
 use self::line::Line;
+pub(crate) use self::pacer::Pacer;
 use crate::frame::{self, invalid};
 use crate::{Address, Network};
 

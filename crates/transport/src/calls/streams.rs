@@ -8,29 +8,27 @@ use std::future::poll_fn;
 use std::io;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
+use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_runtime::progress::{self, Progress};
+use phantom_runtime::progress;
 
-use super::MOST_CALLS;
 use super::wire::{CHUNK, Frame};
+use super::{MOST_CALLS, Pacer};
 use crate::frame::invalid;
 
 /// It lets one call move 500 MB/s at a round trip of 2 ms. More would only lengthen the queue that small calls wait in.
 const WINDOW: usize = 1 << 20;
 
-/// The server tells each call's count at least every second tick of the caller. After so many ticks without it, the call waits for the link.
-const TICKS_UNHEARD: u32 = 4;
-
 /// Clones are the same connection's.
 #[derive(Clone)]
 pub(super) struct Streams(Arc<Mutex<State>>);
 
-#[derive(Clone, Copy, PartialEq)]
 pub(super) enum End {
     Caller,
-    Server,
+    /// With the pacer of its port, and the caller's tick.
+    Server(Pacer, Duration),
 }
 
 struct State {
@@ -41,7 +39,11 @@ struct State {
     turns: VecDeque<u64>,
     /// These go before any bytes. There are only a few for each stream.
     urgent: VecDeque<(u64, Frame)>,
-    is_keep_alive_due: bool,
+    /// A ping or a sign of life that is due.
+    keep_alive: Option<Frame>,
+    /// By how much the server has asked to have the next ping put off.
+    delay: Duration,
+    has_spoken: bool,
     writer: Option<Waker>,
     failure: Option<Arc<io::Error>>,
 }
@@ -60,11 +62,6 @@ struct Entry {
     ungranted: usize,
     read: usize,
     owner: Option<Waker>,
-    /// The handler's count: itself at the server, and what was last told of it at the caller.
-    progress: Progress,
-    told: u64,
-    has_advanced: bool,
-    ticks_unheard: u32,
 }
 
 impl Entry {
@@ -72,15 +69,14 @@ impl Entry {
         !self.unsent.is_empty() && self.in_flight < WINDOW
     }
 
-    fn advance(&mut self) {
-        self.has_advanced = true;
+    fn wake_owner(&mut self) {
         self.owner.take().into_iter().for_each(Waker::wake);
     }
 }
 
 impl Drop for Entry {
     fn drop(&mut self) {
-        self.owner.take().into_iter().for_each(Waker::wake);
+        self.wake_owner();
     }
 }
 
@@ -92,7 +88,9 @@ impl Streams {
             last_opened: 0,
             turns: VecDeque::new(),
             urgent: VecDeque::new(),
-            is_keep_alive_due: false,
+            keep_alive: None,
+            delay: Duration::ZERO,
+            has_spoken: false,
             writer: None,
             failure: None,
         })))
@@ -121,20 +119,23 @@ impl Streams {
         state.open.retain(|_, entry| !entry.arrived.is_empty());
     }
 
-    /// Has a sign of life sent. A server's carries the count of each call.
-    pub fn keep_alive(&self) {
+    pub fn ping(&self) {
         let state = &mut *self.0.lock();
-        state.is_keep_alive_due = true;
+        state.keep_alive = Some(Frame::Ping);
         state.wake_writer();
     }
 
-    /// Notes a tick of the caller in which bytes arrived. A call whose count cannot get through inherits that as its progress.
-    pub fn note_link_at_work(&self) {
-        for entry in self.0.lock().open.values_mut() {
-            entry.ticks_unheard += 1;
-            if entry.ticks_unheard > TICKS_UNHEARD {
-                entry.advance();
-            }
+    /// By how much the server wants the next ping put off.
+    pub fn take_delay(&self) -> Duration {
+        std::mem::take(&mut self.0.lock().delay)
+    }
+
+    /// Has a sign of life sent, unless anything has been since the last call of this.
+    pub fn show_life(&self) {
+        let state = &mut *self.0.lock();
+        if !std::mem::take(&mut state.has_spoken) {
+            state.keep_alive.get_or_insert(Frame::Alive(Duration::ZERO));
+            state.wake_writer();
         }
     }
 
@@ -147,10 +148,22 @@ impl Streams {
         })
     }
 
-    /// Takes in a frame. If it opens a stream, returns that with the count in whose scope it is to be answered.
-    pub fn receive(&self, id: u64, frame: Frame) -> io::Result<Option<(Stream, Progress)>> {
+    /// Takes in a frame. If it opens a stream, returns that.
+    pub fn receive(&self, id: u64, frame: Frame) -> io::Result<Option<Stream>> {
         let state = &mut *self.0.lock();
-        let opens = state.end == End::Server && id > state.last_opened && matches!(frame, Frame::Bytes(_));
+        match (&frame, &state.end) {
+            (Frame::Ping, End::Server(pacer, tick)) => {
+                let delay = if state.open.is_empty() { Duration::ZERO } else { pacer.book(*tick) };
+                state.keep_alive = Some(Frame::Alive(delay));
+                state.has_spoken = true;
+                state.wake_writer();
+            }
+            (&Frame::Alive(delay), End::Caller) => state.delay = state.delay.max(delay),
+            _ => {}
+        }
+        let opens = matches!(state.end, End::Server(..))
+            && id > state.last_opened
+            && matches!(frame, Frame::Bytes(_));
         if opens {
             // A call closes here before its caller has the answer, and a reset goes before any bytes.
             if state.open.len() >= MOST_CALLS {
@@ -161,7 +174,6 @@ impl Streams {
         }
         // Frames may cross the reset of their stream.
         let Some(entry) = state.open.get_mut(&id) else { return Ok(None) };
-        entry.ticks_unheard = 0;
         match frame {
             Frame::Bytes(bytes) => {
                 entry.ungranted += bytes.len();
@@ -169,8 +181,8 @@ impl Streams {
                     return Err(invalid("a call has sent more than its window"));
                 }
                 entry.arrived.push_back(bytes);
-                entry.advance();
-                return Ok(opens.then(|| (Stream { streams: self.clone(), id }, entry.progress.clone())));
+                entry.wake_owner();
+                return Ok(opens.then(|| Stream { streams: self.clone(), id }));
             }
             Frame::Grant(bytes) => {
                 let had_turn = entry.can_send();
@@ -181,12 +193,8 @@ impl Streams {
                     state.wake_writer();
                 }
             }
-            Frame::Count(count) if count != entry.told => {
-                entry.told = count;
-                entry.advance();
-            }
             Frame::Reset => drop(state.open.remove(&id)),
-            Frame::Count(_) | Frame::Alive => {}
+            Frame::Ping | Frame::Alive(_) => {}
         }
         Ok(None)
     }
@@ -211,14 +219,12 @@ impl State {
     }
 
     fn next_frame(&mut self) -> Option<(u64, Frame)> {
-        if self.urgent.is_empty() && std::mem::take(&mut self.is_keep_alive_due) {
-            self.urgent.push_back((0, Frame::Alive));
-            if self.end == End::Server {
-                let counts = self.open.iter().map(|(&id, entry)| (id, Frame::Count(entry.progress.count())));
-                self.urgent.extend(counts);
-            }
+        if let Some(frame) = self.keep_alive.take() {
+            return Some((0, frame));
         }
-        self.urgent.pop_front().or_else(|| self.next_chunk())
+        let next = self.urgent.pop_front().or_else(|| self.next_chunk());
+        self.has_spoken |= next.is_some();
+        next
     }
 
     fn next_chunk(&mut self) -> Option<(u64, Frame)> {
@@ -252,16 +258,13 @@ pub(super) struct Stream {
 }
 
 impl Stream {
-    /// The next bytes. Any sign that the other end advances raises the [progress] meanwhile.
+    /// The next bytes, which raise the [progress].
     pub async fn read(&self) -> io::Result<Bytes> {
         poll_fn(|context| {
             let state = &mut *self.streams.0.lock();
             let Some(entry) = state.open.get_mut(&self.id) else {
                 return Poll::Ready(Err(state.why_closed()));
             };
-            if std::mem::take(&mut entry.has_advanced) {
-                progress::raise();
-            }
             let Some(bytes) = entry.arrived.pop_front() else {
                 if state.failure.is_some() {
                     return Poll::Ready(Err(state.why_closed()));
@@ -269,6 +272,7 @@ impl Stream {
                 entry.owner = Some(context.waker().clone());
                 return Poll::Pending;
             };
+            progress::raise();
             entry.read += bytes.len();
             if entry.read >= WINDOW / 4 {
                 let granted = std::mem::take(&mut entry.read);

@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, join_all};
-use phantom_runtime::progress::{self, Progress};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, duplex};
 use tokio::sync::Semaphore;
+use tokio::task::JoinSet;
 use tokio::time::{sleep, timeout};
 
 use super::wire::Frame;
@@ -31,6 +31,10 @@ struct Echo(u64);
 impl Request for Echo {
     const NAME: &str = "echo";
     type Response = ();
+}
+
+fn echo() -> Server {
+    Server::new().handle(|Echo(seconds), bulk| sleep(Duration::from_secs(seconds)).map(|()| ((), bulk)))
 }
 
 #[derive(Clone, Default)]
@@ -94,8 +98,7 @@ impl Wires {
 
     async fn with_echo() -> (Self, Client, Address) {
         let wires = Self::default();
-        let echo = |Echo(seconds), bulk| sleep(Duration::from_secs(seconds)).map(|()| ((), bulk));
-        let address = wires.serve(Server::new().handle(echo)).await;
+        let address = wires.serve(echo()).await;
         (wires.clone(), Client::new(wires.network()), address)
     }
 }
@@ -192,40 +195,46 @@ async fn no_queued_handler_begins_once_its_caller_has_gone() {
     assert_eq!((QUEUED.load(Relaxed), BEGUN.load(Relaxed)), (1001, 1));
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_caller_inherits_progress_through_another_node_and_gets_none_from_a_stuck_handler() {
-    let wires = Wires::default();
-    let worker = Server::new().handle(|Echo(steps), _| async move {
-        for _ in 0..steps {
-            sleep(TIMEOUT).await;
-            progress::raise();
-        }
-        std::future::pending().await
-    });
-    let worker = wires.serve(worker).await;
-    let onward = Client::new(wires.network());
-    let relay = Server::new().handle(move |request: Echo, _| {
-        let (onward, worker) = (onward.clone(), worker.clone());
-        async move { onward.call_bulk(&worker, &request, &[]).await.unwrap() }
-    });
-    let relay = wires.serve(relay).await;
-    let client = Client::new(wires.network());
-    let progress = Progress::default();
-    let mut call = pin!(progress.scope(client.call(&relay, &Echo(5))));
-    timeout(TIMEOUT * 3 / 4, &mut call).await.unwrap_err();
-    let mut has_advanced = Vec::new();
-    for _ in 0..8 {
-        let before = progress.count();
-        // Other calls keep both the connection and the relay busy.
-        let others = async {
-            loop {
-                client.call(&relay, &Ping).await.unwrap();
-            }
-        };
-        timeout(TIMEOUT, async { tokio::join!(&mut call, others) }).await.unwrap_err();
-        has_advanced.push(progress.count() > before);
+/// One node waits for a thousand, or they all wait for it, and then its links die. Returns how many packets a second it has had meanwhile.
+async fn packets_while_waiting(is_caller: bool) -> usize {
+    const PEERS: usize = 1000;
+    let (wires, client, address) = Wires::with_echo().await;
+    let mut ends = Vec::new();
+    for _ in 0..PEERS {
+        ends.push(match is_caller {
+            true => (client.clone(), wires.serve(echo()).await),
+            false => (Client::new(wires.network()), address.clone()),
+        });
     }
-    assert_eq!(has_advanced, [true, true, true, true, true, false, false, false]);
+    let calls = ends.into_iter().map(|(client, peer)| async move { client.call(&peer, &Echo(3600)).await });
+    let mut calls = JoinSet::from_iter(calls);
+    sleep(3 * TIMEOUT).await;
+    let before = wires.state.lock().trace.len();
+    timeout(20 * TIMEOUT, calls.join_next()).await.unwrap_err();
+    let packets = wires.state.lock().trace.len() - before;
+    wires.state.lock().dead = [PEERS; 2];
+    let outcomes = timeout(4 * TIMEOUT, calls.join_all()).await.unwrap();
+    assert!(outcomes.iter().all(Result::is_err));
+    packets / (20 * TIMEOUT).as_secs() as usize
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_has_a_bounded_rate_of_pings_however_many_wait_for_it_or_it_for() {
+    for is_caller in [true, false] {
+        let packets = packets_while_waiting(is_caller).await;
+        assert!(packets <= 2 * pacer::PINGS_A_TICK as usize * 11 / 10, "{packets} packets a second");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_connection_that_has_led_to_another_node_is_not_used_again() {
+    let wires = Wires::default();
+    let address = wires.serve(Server::new().known_as(Address::new("another", 1))).await;
+    let client = Client::new(wires.network());
+    for dials in 1..=2 {
+        client.call(&address, &Ping).await.unwrap_err();
+        assert_eq!(wires.dials(), dials);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -337,20 +346,6 @@ async fn a_handler_that_panics_fails_only_its_own_call() {
     answered.unwrap();
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_call_that_waits_for_its_turn_on_a_busy_link_inherits_the_links_progress() {
-    let (_wires, client, address) = Wires::with_echo().await;
-    let large = bulk(wire::CHUNK);
-    let progress = Progress::default();
-    let others = join_all((0..2000).map(|_| client.call_bulk(&address, &Ping, &large)));
-    let last = async {
-        sleep(Duration::from_millis(100)).await;
-        timeout(TIMEOUT * 3 / 2, progress.scope(client.call(&address, &Ping))).await.unwrap_err();
-    };
-    tokio::join!(others, last);
-    assert!(progress.count() > 0);
-}
-
 /// The input is the bodies of frames, each after one byte of length. They get true checksums.
 #[test]
 fn fuzzed_requests_are_refused_or_decoded() {
@@ -358,7 +353,7 @@ fn fuzzed_requests_are_refused_or_decoded() {
         tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     let request = Bytes::from(frame::encode(&(1, [Some("two")], BTreeMap::from([("three", 3.0)]))).unwrap());
     let pieces = message::encode(("name", request), &["abc".into(), Bytes::new(), "d".into()]).unwrap();
-    let others = [Frame::Alive, Frame::Grant(0), Frame::Count(1)].map(|frame| (1, frame));
+    let others = [Frame::Alive(TIMEOUT), Frame::Grant(0), Frame::Ping].map(|frame| (1, frame));
     let frames =
         pieces.into_iter().map(|piece| (1, Frame::Bytes(piece))).chain(others).chain([(2, Frame::Reset)]);
     let mut example = Vec::new();
@@ -382,7 +377,7 @@ fn fuzzed_requests_are_refused_or_decoded() {
         };
         let (silent, _open) = duplex(1);
         let connection = Connection::new((io::Cursor::new(wire).chain(silent), tokio::io::sink()));
-        runtime.block_on(answer_calls(connection, TIMEOUT, answer));
+        runtime.block_on(answer_calls(connection, TIMEOUT, Pacer::default(), answer));
         *is_decoded.lock()
     });
 }

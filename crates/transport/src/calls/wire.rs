@@ -7,9 +7,9 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::io;
 use std::task::Poll;
+use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes};
-use phantom_runtime::progress::Progress;
 use tokio::io::AsyncWriteExt;
 use tokio::task::yield_now;
 
@@ -30,19 +30,19 @@ pub(super) enum Frame {
     Bytes(Bytes),
     /// So many bytes have been read, and as many more may be sent.
     Grant(usize),
-    /// The handler's progress.
-    Count(u64),
+    /// Asks the server for a sign of life. It belongs to no stream.
+    Ping,
     /// The call has been given up.
     Reset,
-    /// It belongs to no stream.
-    Alive,
+    /// The server's sign of life, with how long the next ping is to be put off. It belongs to no stream.
+    Alive(Duration),
 }
 
 /// Serves the connection until it fails. Each stream that the other end opens is handed to `accept`.
 pub(super) async fn carry(
     connection: Connection,
     streams: &Streams,
-    accept: impl FnMut(Stream, Progress),
+    accept: impl FnMut(Stream),
 ) -> io::Error {
     let Connection { reader, writer, sent, received, .. } = connection;
     tokio::select! {
@@ -56,7 +56,7 @@ async fn read(
     mut from: Reader,
     mut received: Sequence,
     streams: &Streams,
-    mut accept: impl FnMut(Stream, Progress),
+    mut accept: impl FnMut(Stream),
 ) -> io::Result<Infallible> {
     let mut head = Vec::new();
     let mut unyielded = 0;
@@ -73,13 +73,13 @@ async fn read(
                 Frame::Bytes(bytes.into())
             }
             1 => Frame::Grant(number as usize),
-            2 => Frame::Count(number),
+            2 => Frame::Ping,
             3 => Frame::Reset,
-            4 => Frame::Alive,
+            4 => Frame::Alive(Duration::from_millis(number)),
             _ => return Err(invalid("a frame of an unknown kind")),
         };
-        if let Some((stream, progress)) = streams.receive(id, frame)? {
-            accept(stream, progress);
+        if let Some(stream) = streams.receive(id, frame)? {
+            accept(stream);
         }
         // Their reader then finds the bytes in cache, and the writer is not starved.
         if unyielded >= CHUNK {
@@ -121,9 +121,9 @@ impl Frame {
         let (kind, number) = match self {
             Self::Bytes(bytes) => (0, bytes.len() as u64),
             Self::Grant(bytes) => (1, *bytes as u64),
-            Self::Count(count) => (2, *count),
+            Self::Ping => (2, 0),
             Self::Reset => (3, 0),
-            Self::Alive => (4, 0),
+            Self::Alive(delay) => (4, delay.as_millis() as u64),
         };
         let mut head = [0; HEAD_BYTES];
         let mut fields = &mut head[..];

@@ -220,6 +220,14 @@ impl State {
         open.into_iter().for_each(|id| self.reset(id));
     }
 
+    /// Breaks the connections for calls among some hosts.
+    pub fn break_call_connections(&mut self, hosts: std::ops::Range<HostId>) {
+        let is_among = |pipe: &Pipe| hosts.contains(&pipe.from) && hosts.contains(&pipe.to);
+        let open = self.pipes.iter().filter(|(_, pipe)| is_among(pipe) && !pipe.writer_gone);
+        let open: Vec<_> = open.map(|(&id, _)| id).filter(|&id| !self.carries_work(id)).collect();
+        open.into_iter().for_each(|id| self.reset(id));
+    }
+
     /// Breaks every connection between two hosts.
     pub fn break_connections_between(&mut self, one: HostId, other: HostId) {
         let open =

@@ -26,7 +26,6 @@ fn a_night_with_filters_dials_one_and_a_half_times_for_each_pair() {
     for nodes in [8, 32] {
         let dials = dials_for_each_pair(nodes, 0).unwrap();
         assert!((0.5..=1.5).contains(&dials), "{dials} dials for each pair of {nodes} nodes");
-        println!("{dials}");
     }
 }
 
