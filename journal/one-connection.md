@@ -1,6 +1,6 @@
 # One connection, one count, one road
 
-**This is a design, and none of it is in the product.** The shared connection is [built and measured](#what-has-been-built), in a commit that is only kept in the history.
+**This was the design, and the product differs from it in places.** [The last section](#what-has-been-built) says how, for parts 1, 2 and 4.
 Three kinds of bug remain: waits that never end, overload that feeds on itself, and work that grows with the files or with the square of the nodes.
 Their mends meet in the same code, so they are designed together here, in eight parts. [The order of landing](#the-order-of-landing) divides the files.
 
@@ -235,8 +235,7 @@ Part 6 is the largest, and the least sure: nobody has timed a round of whole col
 
 ## What has been built
 
-Commit 9249857f has part 1 without the pulse, the dropping of handlers from part 2, and the count on calls from part 3. It changes only `transport/`, and adds `runtime/progress.rs`.
-Its parent 6deab670 does the same with `h2`. Take the code with `git cherry-pick 491651c9 6deab670 9249857f`.
+The shared connection is in `transport/calls/`. Commit 32ea262c does the same with `h2`. With it alone, 300 nodes across machines ran a night of 200 jobs in 116 s with no epoch, where it had taken 231.
 
 ### Measured
 
@@ -281,15 +280,22 @@ The copy lets a call allocate its own parts, so that they are charged to its wor
 - We thought that checksummed frames beneath a multiplexer would catch any damage. A test that flips each byte in turn hung: a damaged *length* waits for its body, and the keep-alives that trickle into it count as life.
   That was our framing, and not `h2`. A head now has a fixed size, and bounds the frame after it.
 
-### Tested, and not
+### Where it differs from the design
 
-All 199 tests of `transport` and `storage` pass, and those of calls and the server passed 20 times in a row. One that counted two dials now counts one, and two were rewritten for the new frames: the repeated message, and the fuzzed requests.
-Ten are new. Each rule was taken out in turn, and a test failed for it: resets, turns, keep-alives only while the caller is heard, the check of an idle connection, counts that must change, and inheriting the link's progress.
+| designed | built | why |
+|---|---|---|
+| A second session for heartbeats | Heartbeats wait in a list that the leader's next event takes in, without its lock | Any byte of a long report already counts as life, both ways, and a leader blames nobody for time in which it did not listen. What hurt was that each heartbeat was an event. A second session would have doubled the handshakes after an election |
+| Keep-alives from both ends, with a count for each call | [Paced pings](bugs/keep-alives-swamp-a-slow-node.md), and no counts | They swamped slow nodes among 1,000. Work is watched where it runs |
+| `Busy` beyond a bound on handlers | At most 4,096 calls on a connection, and more wait at their caller | No caller needs a new case |
+| A port takes the newest first | It [drops those that have gone](bugs/busy-port-serves-those-who-left.md), and keeps the order | Reordering needs a descriptor for each caller that waits, and a flood would choose who is last |
+| One budget for hedges, retries, probes and greetings, with a rest that doubles | [A budget](bugs/lateness-adds-handshakes.md) for hedges and repeats, in which an answer gives its token back | A frozen holder makes every hedge useful, and a tenth would crawl. A probe or a greeting has one in flight, so lateness makes those rarer. Storage repeats a call only if its connection broke |
+| A full HTTP port evicts only idle connections | It also [tells its clients](bugs/downloads-evict-each-other.md) to use fewer | Otherwise each request would replace another's connection |
 
-**No other crate has been compiled against it, and neither the simulation nor any cluster has run on it.** Replay is shown only within `transport`, where the same calls send the same packets. So nothing here shows yet that the collapse ends. What remains, in order:
+The simulation found one bug of the lasting connection. One that a stale address had led to another node was refused for ever, even once the address was right. A refusal now retires it.
+Two of its scenarios waited for idle connections to expire, and now break them.
 
-1. Raise `WIRE`, run the simulation and the tests of slow links, and count a night's dials. Check the table of part 2 against that, since it is only read from the code.
-2. `health/link.rs` expects a measurement that is cut short to close its connections. `probe.rs` still makes a `Client` for each probe.
-3. Checksums and TLS of all calls now run on the sockets' thread, where a driver used to do its own. That may delay supersteps, and one peer's bulk has one core and one TCP flow. Neither is measured, nor is the window on a long link.
-4. A call that joins a dial in the second half of its timeout dials again, so it may take 1.5 T to fail. A caller that falls silent without closing keeps its handlers for two minutes and T. The number of streams has no bound.
-5. Only the bytes of calls raise a count, and nothing watches one. `Workers` does not carry the scope yet, and `watch`, `Queue` and the limit of eight waits are not written.
+### What remains
+
+1. Checksums and TLS of all calls run on the sockets' thread, where a driver used to do its own. That may delay supersteps, and one peer's bulk has one core and one TCP flow. Neither is measured, nor is the window on a long link.
+2. A call that joins a dial in the second half of its timeout dials again, so it may take 1.5 T to fail.
+3. A caller that falls silent without closing keeps its handlers for two minutes and T, since it may only be paused.

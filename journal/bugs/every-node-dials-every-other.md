@@ -7,7 +7,7 @@
 **Causes.**
 
 - Each node pulls a column's rows from every other (`crates/node/src/reshape/pull.rs`), and does not use the grid of the supersteps. An export that names string ids asks every holder too.
-- A connection carries one call at a time, so `Client::call_once` in `crates/transport/src/rpc.rs` dials whenever none is idle. A node that is behind is thus dialled more.
+- A connection carried one call at a time, so a node that was behind was dialled more. Calls now [share one](../one-connection.md#what-has-been-built).
 
 **What has been mended.** A node now has one pull at a time for each holder. On 16 to 48 nodes a first filter dials each pair 0.9 times, where it took 6 to 13, and an export of string ids 1.0 times, where it took 4 to 6.
 On 56 nodes of one host no node was blamed. [Probes and hedges](lateness-adds-handshakes.md) dial less too. The night on 300 nodes across machines, whose first filter restarted its passes, has not been run since.
