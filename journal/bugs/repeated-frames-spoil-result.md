@@ -9,7 +9,7 @@ whose parts did not match their shards, and a node panicked on a column of the w
 
 **Fix.** Each direction of a connection counts its frames, and mixes the count into their checksums (`Sequence` in `crates/transport/src/frame.rs`). A repeat then ends the connection, as a flipped bit does.
 
-**Test.** `a_message_that_arrives_twice_is_not_taken_for_the_next` in `crates/transport/src/rpc.rs` and `a_message_that_arrives_twice_ends_the_session` in `session.rs`, which fail without the count.
+**Test.** `a_message_that_arrives_twice_is_not_taken_for_the_next` in `crates/transport/src/calls/tests.rs` and `a_message_that_arrives_twice_ends_the_session` in `session.rs`, which fail without the count.
 
 **Cost.** It is part of version 9 of the protocol. No frame is longer.
 
