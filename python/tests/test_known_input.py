@@ -7,6 +7,7 @@ from pathlib import Path
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
+import pytest
 from deltalake import write_deltalake
 from known_issues import column, known_issue, may_be_refused, must_not_fail_with
 
@@ -25,31 +26,34 @@ def times_of(graph: phantom.Graph) -> list[datetime]:
     return list(graph.edges_at([1]).sort_by("dst")["ts"].to_pylist())
 
 
-@known_issue("durations-compare-as-ticks")
 def test_a_duration_is_not_compared_in_its_writers_unit(cluster: phantom.Cluster, name: str) -> None:
     ages = pa.array([timedelta(days=10), timedelta(days=100)], pa.duration("us"))
-    with may_be_refused("`age`|duration"):
-        graph = cluster.load(name, EDGE, {"id": [1, 2], "age": ages})
-        assert column(graph.cc(where="age < 30 * 86400")) == [1]
+    accounts = {"id": [1, 2], "age": ages}
+    graph = cluster.load(name, EDGE, accounts)
+    with pytest.raises(phantom.JobFailed, match="counts microseconds"):
+        graph.cc(where="age / 86400 < 30").wait()
+    with pytest.raises(phantom.JobFailed, match="counts microseconds"):
+        graph.aggregate({"new": "min(other.age) < 30 * 86400"}).wait()
+    assert column(graph.cc(where="age > 0 AND age IS NOT NULL")) == [1, 2]
+    counted = cluster.load(f"{name}-counted", EDGE, accounts, types={"age": "int"})
+    assert column(counted.cc(where="age < 30 * 86400 * 1000000")) == [1]
 
 
-@known_issue("stale-zone-rules-shift-times")
 def test_a_named_zone_has_its_current_rules(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
     # Since tzdb 2026b, Vancouver stays seven hours behind UTC in winter.
     edges = text_file(tmp_path, "src,dst,ts", "1,2,2026-12-15 10:00:00 America/Vancouver")
-    with may_be_refused("Vancouver"):
-        graph = cluster.load(name, edges, edge_columns="ts")
-        assert times_of(graph) == [datetime.fromisoformat("2026-12-15 17:00+00:00")]
+    graph = cluster.load(name, edges, edge_columns="ts")
+    assert times_of(graph) == [datetime.fromisoformat("2026-12-15 17:00+00:00")]
 
 
-@known_issue("times-with-and-without-zones-mix")
 def test_times_with_and_without_zones_do_not_mix(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
     edges = text_file(tmp_path, "src,dst,ts", "1,2,2026-03-01 10:00:00+09:00", "1,3,2026-03-01 10:00:00")
-    with may_be_refused("zone"):
-        assert cluster.load(name, edges, edge_columns="ts").edge_columns["ts"] != "timestamp"
+    with pytest.raises(phantom.PhantomError, match="without one"):
+        cluster.load(name, edges, edge_columns="ts")
+    graph = cluster.load(name, edges, edge_columns="ts", types={"ts": "timestamp"})
+    assert [it.hour for it in times_of(graph)] == [1, 10]
 
 
-@known_issue("twelve-hour-times-are-refused")
 def test_times_on_a_clock_of_twelve_hours_load(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
     edges = text_file(tmp_path, "src,dst,ts", "1,2,1/31/2026 9:30:00 PM", "1,3,1/31/2026 12:15:00 AM")
     with must_not_fail_with("9:30:00 PM"):
@@ -57,7 +61,6 @@ def test_times_on_a_clock_of_twelve_hours_load(cluster: phantom.Cluster, name: s
     assert times_of(graph) == [datetime.fromisoformat(f"2026-01-31 {it}+00:00") for it in ("21:30", "00:15")]
 
 
-@known_issue("hive-calendar-shifts-dates")
 def test_an_old_date_of_hives_is_read_in_its_calendar(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -71,7 +74,6 @@ def test_an_old_date_of_hives_is_read_in_its_calendar(
         assert column(graph.cc(where="closed = '0001-01-01'")) == [1]
 
 
-@known_issue("short-dates-ordered-by-letters")
 def test_dates_with_short_years_are_not_ordered_by_letters(cluster: phantom.Cluster, name: str) -> None:
     graph = cluster.load(name, EDGE, {"id": [1, 2], "opened": ["31-08-22", "02-09-22"]})
     with may_be_refused("-0[89]-22"):
@@ -85,23 +87,22 @@ def test_a_payment_to_oneself_counts_in_sums_and_rows(cluster: phantom.Cluster, 
     assert sorted(graph.edges_at([1])["amount"].to_pylist()) == [5, 7]
 
 
-@known_issue("series-matched-by-position")
 def test_series_with_other_labels_are_not_matched_by_position(cluster: phantom.Cluster, name: str) -> None:
     accounts = {"id": pd.Series({"ann": 1, "bob": 2}), "risk": pd.Series({"bob": 9, "cy": 0})}
     with may_be_refused("labels|`id`"):
         assert column(cluster.load(name, EDGE, accounts).cc(where="risk = 9")) == [2]
 
 
-@known_issue("comma-in-id-column-means-two")
 def test_an_id_column_that_could_be_one_or_two_is_not_guessed(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
     edges = text_file(tmp_path, 'a,b,"a,b",dst', "1,2,x,y")
-    with may_be_refused("a,b"):
-        assert column(cluster.load(name, edges, src="a,b").cc()) == ["x", "y"]
+    with pytest.raises(phantom.PhantomError, match="names one column, and also several"):
+        cluster.load(name, edges, src="a,b")
+    assert column(cluster.load(name, edges, src='"a,b"').cc()) == ["x", "y"]
+    assert column(cluster.load(f"{name}-two", edges, src="a , b").cc()) == ["1:2", "y"]
 
 
-@known_issue("sample-within-one-field")
 def test_lines_inside_a_long_field_do_not_decide_a_type(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -111,7 +112,6 @@ def test_lines_inside_a_long_field_do_not_decide_a_type(
     assert column(cluster.load(name, edges).cc()) == [9, 10]
 
 
-@known_issue("valid-delta-tables-are-refused")
 def test_a_delta_table_may_be_partitioned_by_its_id(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -129,3 +129,69 @@ def test_a_delta_table_may_have_whole_amounts_beyond_an_int64(
     with must_not_fail_with("not an int64"):
         graph = cluster.load(name, tmp_path, edge_columns="amount")
     assert graph.edges_at([1])["amount"].to_pylist() == [amount]
+
+
+def test_an_index_that_pandas_stores_as_a_range_is_a_column(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    payments = pd.DataFrame({"src": 1, "dst": [2, 3, 4]}, pd.RangeIndex(10, 40, 10, name="ts"))
+    payments.to_parquet(tmp_path / "e.parquet", row_group_size=2)
+    pd.DataFrame({"risk": [0, 9]}, pd.RangeIndex(1, 3, name="id")).to_parquet(tmp_path / "v.parquet")
+    graph = cluster.load(name, tmp_path / "e.parquet", tmp_path / "v.parquet", edge_columns="ts")
+    assert graph.edges_at([1]).sort_by("dst")["ts"].to_pylist() == [10, 20, 30]
+    assert column(graph.cc(where="risk = 9")) == [2]
+
+
+@pytest.mark.parametrize(
+    ("card", "other"), [("4,11111E+15", "7"), ("4.11111E+15", "DE89"), ("4.11111e+15", "7")]
+)
+def test_ids_that_were_rounded_are_refused(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, card: str, other: str
+) -> None:
+    with pytest.raises(phantom.PhantomError, match="may have lost digits|is not an int64"):
+        cluster.load(name, text_file(tmp_path, "src;dst", *[f"{card};{other}"] * 3))
+
+
+def test_a_chosen_decimal_with_too_few_places_is_refused(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    fees = pa.array([Decimal("1.2345")], pa.decimal128(10, 4))
+    pq.write_table(pa.table({"id": [1], "fee": fees}), tmp_path / "v.parquet")
+    with pytest.raises(phantom.PhantomError, match="1.2345"):
+        cluster.load(name, EDGE, tmp_path / "v.parquet", types={"fee": "decimal(18,2)"})
+
+
+def test_a_quoted_empty_text_that_may_be_null_is_refused(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges = text_file(tmp_path, '"src","dst","memo"', '1,2,""', '1,3,"rent"')
+    with pytest.raises(phantom.PhantomError, match="pandas writes for NULL"):
+        cluster.load(name, edges, edge_columns="memo")
+    for label, word, memo in [("null", "", None), ("text", "\\N", "")]:
+        graph = cluster.load(f"{name}-{label}", edges, edge_columns="memo", null=[word])
+        assert graph.edges_at([2])["memo"].to_pylist() == [memo]
+
+
+@pytest.mark.parametrize("second", ['"src","dst"', '"dst","src"'])
+def test_a_quoted_header_that_is_repeated_is_no_edge(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, second: str
+) -> None:
+    with pytest.raises(phantom.PhantomError, match="repeat the header"):
+        cluster.load(name, text_file(tmp_path, '"src","dst"', '"a","b"', second, '"c","d"'))
+
+
+@pytest.mark.parametrize("amount", ["900.00 USD", "R$ 900.00", "CHF 900", "900 days 00:00:00"])
+def test_an_amount_with_its_unit_is_not_ordered_by_letters(
+    cluster: phantom.Cluster, name: str, amount: str
+) -> None:
+    with pytest.raises(phantom.JobFailed, match="letter by letter"):
+        cluster.load(name, EDGE, {"id": [1], "x": [amount]}).cc(where="x >= '1000'").wait()
+
+
+def test_numbers_among_times_are_refused_and_a_missing_number_is_null(
+    cluster: phantom.Cluster, name: str
+) -> None:
+    with pytest.raises(phantom.InvalidInput, match="numbers among its times"):
+        cluster.load(name, EDGE, {"id": [1, 2], "at": [datetime(2026, 1, 1), 1767225600]})
+    graph = cluster.load(name, EDGE, {"id": [1, 2], "x": pd.Series([float("nan"), 2000]).array})
+    assert column(graph.cc(where="x > 1000")) == [2]

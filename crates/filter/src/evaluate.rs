@@ -4,6 +4,8 @@
 //! their bits, where SQL needs `-0.0 = 0` and every NaN on top.
 
 use std::cell::RefCell;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use arrow_arith::boolean::{is_null, not};
 use arrow_array::{Array, ArrayAccessor, BooleanArray, UInt64Array};
@@ -12,16 +14,16 @@ use phantom_format::columns::{Column, Value, decimal};
 
 use super::bind::Test;
 use super::comparison::compare_columns;
-use super::computed::{Computed, Type};
+use super::computed::{Computed, Type, rows_of};
 use super::decimals::Numbers;
 use super::error::Error;
-use super::formula::Rows;
+use super::formula::{Formula, Rows};
 use super::members::{self, Members};
 use super::outcomes::{Outcomes, SAME_LENGTH, rows_with};
 use super::scalar::Operator;
 use super::text_dates::{self, Dates};
 use super::text_numbers::Sizes;
-use super::{padding, uuids};
+use super::{padding, units, uuids};
 
 const BOUND_KIND: &str = "a column has the kind that its filter was bound to";
 
@@ -54,6 +56,22 @@ impl Rows<Test> for Chunk<'_, '_> {
 
     fn truths(&self, condition: &Test) -> Result<Computed, Error> {
         Ok(self.evaluate(condition)?.into_computed())
+    }
+
+    fn piece(
+        &self,
+        formula: &Formula<Test>,
+        columns: &BTreeSet<String>,
+        rows: Range<usize>,
+    ) -> Result<Computed, Error> {
+        let names = || columns.iter().map(String::as_str);
+        let given = Vec::from_iter(
+            names().filter_map(|name| Some((name, self.computed(name)?.of_rows(rows.clone())))),
+        );
+        let stored = names().filter(|name| self.computed(decimal::owner(name).unwrap_or(name)).is_none());
+        let stored =
+            BTreeMap::from_iter(stored.map(|name| (name, rows_of((self.column)(name), rows.clone()))));
+        formula.compute(&Chunk { rows: rows.len(), column: &|name| &stored[name], given: &given })
     }
 }
 
@@ -162,6 +180,10 @@ impl<'t, 'c: 't> Chunk<'t, 'c> {
                 {
                     return Err(uuids::misspelled(name, value));
                 }
+                self.compare(test, column)?
+            }
+            Test::UnlessDays(name, test) => {
+                units::refuse_whole_days(column(name))?;
                 self.compare(test, column)?
             }
             Test::UnlessBetween(name, spellings, test) => {
