@@ -39,6 +39,9 @@ pub struct Vitals {
     pub stolen: Option<f64>,
     /// Whether one of its timers was late, for whatever reason.
     pub was_stalled: bool,
+    /// The longest that work for its sockets has waited for their thread. Others may take that for silence.
+    #[serde(default)]
+    pub lag: std::time::Duration,
     /// For how long the process has run.
     pub clock: std::time::Duration,
     /// How long the period was, in seconds.

@@ -318,6 +318,9 @@ impl Cluster {
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
         self.reconcile_standings();
+        if self.members.review_settling() {
+            self.cx.wake_scheduler();
+        }
         self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.history.is_sound() {

@@ -51,7 +51,9 @@ impl Cluster {
             // A pass is rerouted around a node of another group, and loses nothing.
             let is_in_the_way = |it: &Attempt| it.pass().is_none() || it.group.overlaps(&[peer]);
             let stake = self.stake_in(node, |it| it.group.overlaps(&[node]) && is_in_the_way(it));
-            self.members.bears_silence(peer, Some(node), silence, &stake)
+            self.members.expect_probe(node, peer);
+            (!stake.runs.is_empty() && self.members.excuses_silence(node, peer, silence))
+                || self.members.bears_silence(peer, Some(node), silence, &stake)
         });
         self.members.roster().send(node, Order::Bear(is_borne), &mut self.cx);
     }

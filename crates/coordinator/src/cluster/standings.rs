@@ -57,6 +57,9 @@ impl Cluster {
     }
 
     pub(super) fn stop_for_fault(&mut self, is_doomed: impl Fn(&Attempt) -> bool) {
+        if self.runs.attempts().any(&is_doomed) {
+            self.members.settle();
+        }
         self.note_incident(&is_doomed);
         self.runs.keep_seats_of_builds(&is_doomed, self.members.roster(), &mut self.cx);
         self.runs.stop_where(is_doomed, self.members.roster(), &mut self.cx);

@@ -17,12 +17,17 @@ pub struct Cuts {
     /// By the cut that each began with, the sizes of a survey's sides when it last found a cut. They are kept as links heal,
     /// or the side that works could become the smaller one.
     surveys: BTreeMap<(NodeId, NodeId), [usize; 2]>,
+    /// Whether the latest news was of a link that has healed.
+    is_healing: bool,
 }
 
 impl Cuts {
     /// Records the outcome of a probe, and says whether it was news.
     pub fn record(&mut self, from: NodeId, to: NodeId, reached: bool) -> bool {
         let is_news = if reached { self.links.remove(&(from, to)) } else { self.links.insert((from, to)) };
+        if is_news {
+            self.is_healing = reached;
+        }
         if is_news && reached {
             self.forget_healed_surveys();
         } else if is_news {
@@ -48,6 +53,10 @@ impl Cuts {
 
     pub fn is_empty(&self) -> bool {
         self.links.is_empty()
+    }
+
+    pub fn is_healing(&self) -> bool {
+        self.is_healing
     }
 
     pub fn contains(&self, from: NodeId, to: NodeId) -> bool {

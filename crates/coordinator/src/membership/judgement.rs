@@ -33,7 +33,10 @@ impl Membership {
         changed.retain(|&id, standing| self.roster.standing(id) != *standing);
         self.note_shunned(changed.iter().filter(|(_, it)| **it == Standing::Shunned).map(|(&id, _)| id));
         for (&id, &standing) in &changed {
-            self.roster.node_mut(id).standing = standing;
+            let earlier = std::mem::replace(&mut self.roster.node_mut(id).standing, standing);
+            if earlier.rights().is_fit != standing.rights().is_fit {
+                self.note_fitness(id, standing.rights().is_fit);
+            }
         }
         if self.cuts.is_empty() {
             self.favoured.clear();
@@ -135,7 +138,9 @@ impl Membership {
         };
         let suspects = self.roster.iter().filter(|(_, node)| node.has_suspect_link);
         let suspects = BTreeSet::from_iter(suspects.map(|(id, _)| id));
-        let blame = |node| (!favoured.contains(&node), suspects.contains(&node));
+        // The links of one cut heal one by one, and the last few must not put out the ends that have been working.
+        let stays_out = |node| self.cuts.is_healing() && self.standing(node).cut_from().is_some();
+        let blame = |node| (!favoured.contains(&node), stays_out(node), suspects.contains(&node));
         let can_store_without = |side: &BTreeSet<NodeId>| {
             let left = Vec::from_iter(self.roster.up().filter(|node| stores(*node) && !side.contains(node)));
             self.roster.count_machines(&left) >= self.copies

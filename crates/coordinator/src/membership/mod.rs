@@ -8,7 +8,7 @@
 //! says for how long those that are down are waited for. [`outages`] says the same of those that run but cannot be used.
 //! [`holders`] says whose copies count, [`folders`] whose listings may not show all that they have held, and [`former`]
 //! remembers the nodes that have left. [`quarantine`] says when a quarantined node is used all the same, and [`bad_disks`]
-//! when several sit out together.
+//! when several sit out together. [`settling`] gathers the losses and the returns that have one cause.
 //!
 //! The *epoch* fences runs. It ends when a failure interrupts every run, and otherwise once the runs that were spared
 //! have ended. Nodes and their disks then refuse anything from the old epoch.
@@ -35,6 +35,7 @@ mod quarantine;
 mod readiness;
 mod room;
 mod roster;
+mod settling;
 mod silence;
 mod slow;
 mod standing;
@@ -53,12 +54,14 @@ use self::cuts::Cuts;
 use self::detector::FailureDetector;
 use self::health::Health;
 use self::holders::Standards;
+use self::links::Probes;
 use self::node::INTERRUPTIONS;
 pub use self::outages::DISK_REST;
 use self::patience::Patience;
 pub use self::patience::Stake;
 pub use self::quarantine::Need;
 pub use self::roster::{BETWEEN_HOSTS, Roster};
+use self::settling::Settling;
 pub use self::standing::{Copies, Duty, Standing};
 use crate::context::Context;
 use crate::ids::{NodeId, SessionId};
@@ -83,8 +86,7 @@ pub struct Membership {
     cuts: Cuts,
     /// The nodes that stay in the ring in spite of their cuts, since work needs what only they have.
     favoured: BTreeSet<NodeId>,
-    next_survey_at: Duration,
-    rounds_of_probes: usize,
+    probes: Probes,
     committed_at: Duration,
     crashes: CrashLog,
     health: Health,
@@ -109,6 +111,7 @@ pub struct Membership {
     stranded: BTreeSet<NodeId>,
     /// Nothing starts before this.
     paused_until: Duration,
+    settling: Settling,
 }
 
 /// Questions.
@@ -175,7 +178,7 @@ impl Membership {
 
     /// Whether work and repairs may start.
     pub fn is_steady(&self) -> bool {
-        self.is_assembled && self.now >= self.paused_until
+        self.is_assembled && self.now >= self.paused_until && !self.is_settling()
     }
 
     /// Whether so many nodes have been late that a silence says little.
@@ -256,8 +259,7 @@ impl Membership {
             detector: FailureDetector::new(failure_timeout),
             cuts: Cuts::default(),
             favoured: BTreeSet::new(),
-            next_survey_at: now,
-            rounds_of_probes: 0,
+            probes: Probes::default(),
             committed_at: now,
             crashes: CrashLog::default(),
             health: Health::default(),
@@ -274,6 +276,7 @@ impl Membership {
             may_be_cut_off: false,
             stranded: BTreeSet::new(),
             paused_until: now + failure_timeout.max(ASSEMBLY * 2),
+            settling: Settling::default(),
         }
     }
 
@@ -308,7 +311,7 @@ impl Membership {
         );
         let node = self.roster.connect(session, hello, root, self.now, cx);
         self.has_news = true;
-        self.detector.watch(node);
+        self.detector.watch(node, &hello.process.machine);
         self.note_return(node);
         cx.send(session, Order::Welcome(root.cluster(), self.epoch, self.failure_timeout));
         cx.send(session, Order::Strained(self.detector.is_strained()));
@@ -383,6 +386,7 @@ impl Membership {
         self.health.forget(node);
         self.patience.forget(node);
         self.cuts.remove_node(node);
+        self.probes.remove_node(node);
         self.has_news = true;
     }
 

@@ -38,6 +38,8 @@ pub(super) struct Node {
     /// While it is up.
     pub session: Option<Session>,
     pub standing: Standing,
+    /// Since when it has not been fit for work, if it was before.
+    pub unfit_since: Option<Duration>,
     /// For what the runs of this epoch have relied on it.
     pub duty: Duty,
     pub failures: u32,
@@ -108,6 +110,7 @@ impl Node {
             record,
             session: None,
             standing: Standing::Down,
+            unfit_since: None,
             duty: Duty::None,
             failures: 0,
             failed_at: None,

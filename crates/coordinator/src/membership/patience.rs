@@ -136,7 +136,13 @@ impl Membership {
         lost < price
     }
 
-    /// The same for a node that the leader has not heard for a failure timeout. One that has not heard the leader for much
+    /// Whether work should go on waiting for a peer because load explains its `silence`. Such a peer would stay in the ring, so
+    /// the work would only begin again on the same nodes. One that stays behind is [slow](super::slow).
+    pub fn excuses_silence(&self, witness: NodeId, peer: NodeId, silence: Duration) -> bool {
+        self.is_either_busy((witness, peer)) && silence < self.patience()
+    }
+
+    /// Whether work should go on waiting for a node that the leader has not heard for a failure timeout. One that has not heard the leader for much
     /// longer has dropped its work, so that is the most that is waited.
     pub fn bears_unheard(&mut self, node: NodeId, stake: &Stake) -> bool {
         let silence = self.detector.silence_of(node);
@@ -196,6 +202,11 @@ impl Membership {
     pub fn awaits_silent_nodes(&self) -> bool {
         !(self.bypassed.is_empty() && self.patience.unheard.is_empty() && self.patience.cut_off.is_empty())
             || self.patience.restarting.keys().any(|&node| self.is_restarting(node))
+    }
+
+    /// Whether the ring may be about to grow by nodes that it has lost.
+    pub fn expects_returns(&self) -> bool {
+        self.awaits_silent_nodes() || self.gathers_returns()
     }
 
     /// Whether a node of a layout is waited for, or is slow and has cost its work some time.

@@ -24,6 +24,7 @@ const WORTH_SAVING: Duration = Duration::from_secs(5);
 
 impl Membership {
     pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
+        self.detector.note_lag(id, vitals.lag, self.now);
         let node = self.roster.node_mut(id);
         node.memory = vitals.memory;
         if let Some(session) = node.session.as_mut().filter(|_| vitals.cores > 0) {

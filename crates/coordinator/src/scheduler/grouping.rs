@@ -53,7 +53,7 @@ pub fn divide(divider: Divider, drafts: &[Draft], measured: &Measurements, may_k
         return kept.or_else(|| fresh.find(|division| scales.bound(division).is_some())).unwrap_or_default();
     }
     // A silent machine may yet speak, and find its group as it left it.
-    let awaits_nodes = !kept.is_empty() && view.members.awaits_silent_nodes();
+    let awaits_nodes = !kept.is_empty() && view.members.expects_returns();
     let lanes: usize = drafts.iter().map(|draft| draft.effort.lanes).sum();
     let mut fresh = divider.even_divisions();
     fresh.retain(|division| division.len() <= lanes);

@@ -115,9 +115,9 @@ pub fn superseded_by(view: View, layout: &Layout) -> Option<LayoutId> {
     idle.find(|other| other.snapshot == layout.snapshot).map(|other| other.id)
 }
 
-/// Whether nodes have joined since a layout was built, so that a new one would leave more room on each.
+/// Whether nodes have joined since a layout was built, so that a new one would leave more room on each, and no more are about to.
 pub fn is_outgrown(view: View, layout: &Layout) -> bool {
-    layout.group.is_outgrown(view.members.ring())
+    layout.group.is_outgrown(view.members.ring()) && !view.members.gathers_returns()
 }
 
 /// How many bytes each of `nodes` would have free if every idle layout but `spared` were dropped.

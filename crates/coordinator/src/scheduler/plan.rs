@@ -136,7 +136,7 @@ impl Plans {
             && plan.measured.seconds_to_form(Shape::of(view, snapshot, &ring)) < SECONDS_TO_COUNT;
         let basis = Basis {
             ring,
-            awaits_nodes: view.members.awaits_silent_nodes(),
+            awaits_nodes: view.members.expects_returns(),
             latest_mending: view.runs.latest_mending(),
             awaits_layout,
             constraints,

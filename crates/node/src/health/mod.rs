@@ -76,6 +76,7 @@ impl<'a> Monitor<'a> {
     /// The vitals since the last call.
     pub fn take_vitals(&mut self) -> Vitals {
         let earlier = std::mem::replace(&mut self.last, Counters::read(self.node));
+        let lag = self.stalls.take_lag();
         Vitals {
             memory: self.node.workers.memory_usage(),
             free_space: *self.node.free_space.lock(),
@@ -84,7 +85,8 @@ impl<'a> Monitor<'a> {
             stolen: self.last.cores.zip(earlier.cores).and_then(|(now, earlier)| now.stolen_since(earlier)),
             host_cores: self.last.cores.map_or(0, |times| times.host_cores),
             clock: self.node.witness.clock(),
-            was_stalled: self.stalls.take_finding(),
+            was_stalled: lag >= processor::STALL,
+            lag,
             seconds: (self.last.at - earlier.at).as_secs_f64(),
             received: self.last.received - earlier.received,
             sent: self.last.sent - earlier.sent,

@@ -19,7 +19,7 @@ const TICK: Duration = Duration::from_millis(2);
 /// Tokio rounds every timer up to this.
 const TIMER_RESOLUTION: Duration = Duration::from_millis(1);
 /// A shorter delay of one timer is not worth a measurement.
-const STALL: Duration = Duration::from_millis(15);
+pub const STALL: Duration = Duration::from_millis(15);
 
 /// The longest of the recent stalls, and when it ended.
 #[derive(Default)]
@@ -68,7 +68,7 @@ async fn unexplained_delay(workers: &Workers, due: Instant) -> Duration {
 pub struct StallDetector {
     /// Where in the sleep the next sample falls, from 0 to 1.
     phase: f64,
-    has_stalled: bool,
+    lag: Duration,
 }
 
 impl StallDetector {
@@ -82,14 +82,14 @@ impl StallDetector {
         for share in [self.phase / 2.0, (1.0 + self.phase) / 2.0, 1.0] {
             let due = start + time.mul_f64(share);
             sleep_until(due).await;
-            self.has_stalled |= due.elapsed() >= STALL;
+            self.lag = self.lag.max(due.elapsed());
             longest.note(due.elapsed());
         }
     }
 
-    /// Whether there has been a stall since the last call.
-    pub fn take_finding(&mut self) -> bool {
-        std::mem::take(&mut self.has_stalled)
+    /// The longest delay of a timer since the last call.
+    pub fn take_lag(&mut self) -> Duration {
+        std::mem::take(&mut self.lag)
     }
 }
 
@@ -109,6 +109,7 @@ mod tests {
         };
         let mut detector = StallDetector::default();
         tokio::join!(detector.sleep(Duration::from_secs(1), &longest), advance(Duration::from_secs(3)));
+        assert_eq!([(); 2].map(|()| detector.take_lag().as_secs()), [2, 0]);
         assert!(measuring_time().await >= Duration::from_secs(2));
         sleep(STALL_MEMORY).await;
         assert!(measuring_time().await < WINDOW * 2);

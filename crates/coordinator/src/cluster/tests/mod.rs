@@ -9,6 +9,7 @@ mod away;
 mod backfill;
 mod bad_disks;
 mod bounds;
+mod busy;
 mod bypass;
 mod calls;
 mod certainty;
@@ -212,6 +213,8 @@ struct Rig {
     held_repairs: Option<Vec<(usize, RepairTask)>>,
     /// While this is set, the reports of layouts that are built are kept in it.
     held_builds: Option<Vec<(usize, Report)>>,
+    /// While this is set, the probes that are ordered are kept in it, each with its prober.
+    unanswered_probes: Option<Vec<(usize, usize)>>,
     /// The seat that each node was last given, and whether it has been told to keep its part.
     seats: BTreeMap<usize, (phantom_protocol::Peers, bool)>,
     /// The nodes that have been told to prepare a seat, each with its rank.
@@ -289,6 +292,7 @@ impl Rig {
             loads_hang: false,
             held_repairs: None,
             held_builds: None,
+            unanswered_probes: None,
             seats: BTreeMap::new(),
             prepared: Vec::new(),
             link_speed: None,

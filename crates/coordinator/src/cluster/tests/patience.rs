@@ -14,7 +14,7 @@ impl Rig {
     }
 
     /// Whether the leader tells a node to go on waiting for a peer that has been silent for so long.
-    fn bears(&mut self, node: usize, peer: usize, seconds: u32) -> bool {
+    pub fn bears(&mut self, node: usize, peer: usize, seconds: u32) -> bool {
         self.cluster
             .hear(self.sessions[node], Report::Silent(address(peer), Duration::from_secs(seconds.into())));
         let orders = self.cluster.reconcile().orders;

@@ -59,6 +59,17 @@ impl Rig {
                 self.stamps[node] = self.stamps[node].max(Some(stamp));
                 return Some(Report::Witnessed(stamp));
             }
+            Order::Probe(peer) => {
+                if let Some(probes) = &mut self.unanswered_probes {
+                    probes.push((node, *self.addresses.iter().find(|(_, it)| **it == peer)?.0));
+                    return None;
+                }
+                // Tests report their cuts themselves, and when those heal.
+                let roster = self.cluster.members.roster();
+                let ends = [roster.node_of(self.sessions[node])?, roster.at(&peer)?];
+                let is_out = |&end: &_| roster.standing(end).cut_from().is_some();
+                return (!ends.iter().any(is_out)).then_some(Report::Probed(peer, true));
+            }
             Order::Lease(clock) => drop(self.leases.insert(node, clock)),
             Order::Sum(run, sum) => drop(self.sums.entry(run).or_default().insert(node, sum)),
             Order::Ready => self.ready.push(node),

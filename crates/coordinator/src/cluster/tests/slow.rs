@@ -426,9 +426,7 @@ fn is_named_while_it_stutters(nodes: usize) -> bool {
     })
 }
 
-/// An open bug: see `journal/bugs/stuttering-machine-of-two-nodes.md`.
 #[test]
-#[should_panic = "the machine is never named"]
 fn a_machine_that_stutters_is_named_however_many_nodes_it_has() {
     assert!(is_named_while_it_stutters(1));
     assert!(is_named_while_it_stutters(2), "the machine is never named");
