@@ -17,10 +17,11 @@ impl Membership {
         let first = silent.iter().copied().max_by_key(|&node| self.detector.silence_of(node))?;
         let has_one_cause = silent.iter().all(|&node| self.fail_together(first, node));
 
-        // Machines that stop at one moment become overdue one by one, and work that began without only some would stall again.
+        // Machines that stop together become overdue one by one, and work that began without only some would stall again.
         let is_undecided =
             |node| self.ring.contains(node) && !silent.contains(&node) && self.fail_together(first, node);
-        let is_complete = !self.detector.unheard_with(first).any(is_undecided);
+        let last = silent.iter().copied().min_by_key(|&node| self.detector.silence_of(node))?;
+        let is_complete = !self.detector.unheard_with(last).any(is_undecided);
 
         let machine = |node: &NodeId| &self.roster.process(*node).machine;
         let machines = BTreeSet::from_iter(silent.iter().map(machine));

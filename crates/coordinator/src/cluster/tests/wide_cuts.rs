@@ -83,7 +83,7 @@ fn a_late_probe_does_not_cost_the_checkpoint_that_the_working_side_has_made() {
     for link in [(0, 4), (0, 5), (0, 6), (0, 7), (1, 4), (2, 4), (3, 5), (3, 6)] {
         cut(&mut rig, link);
     }
-    rig.tell(3, Report::Probed(address(4), true));
+    [3, 5, 6, 7].into_iter().for_each(|from| rig.tell(from, Report::Probed(address(4), true)));
     rig.wait(5);
     assert_eq!(ring(&rig), [4, 5, 6, 7]);
     rig.checkpoint(5, 4..8);
