@@ -3,7 +3,7 @@
 //! The record is a file. A process that aborts, or is told to stop, adds a mark to it. One that is killed cannot, whether
 //! by an operator or by the kernel for its memory. So a process keeps a [`Reading`] at the head of the file, and the next
 //! compares that with its own. The kernel's count of kills is the whole host's, and a rise of it is never enough: something
-//! must also point at this process.
+//! must also point at this process, or it must have come with several of its deaths in a row.
 
 use std::fs::{self, File};
 use std::io::Write;
@@ -21,6 +21,8 @@ use super::memory_kills::{self, Cgroup};
 
 const ABORTED: &str = "aborted";
 const STOPPED: &str = "stopped";
+/// One kill of another program may coincide with a kill from outside. So many in a row are taken for no coincidence.
+const COINCIDENCES: u8 = 3;
 /// Readings are taken often enough to see a process coming that takes memory at this rate, within these limits.
 const FASTEST_GROWTH: f64 = 8e9;
 const SHORTEST_INTERVAL: Duration = Duration::from_millis(25);
@@ -50,6 +52,9 @@ struct Reading {
     fills_cgroup: bool,
     /// Whether it held as much memory as was left, on the host or under any group's limit.
     is_near_limit: bool,
+    /// How many processes before it in a row may have been killed for their memory, though nothing showed it.
+    #[serde(default)]
+    doubtful_deaths: u8,
 }
 
 impl Reading {
@@ -64,6 +69,7 @@ impl Reading {
             id_in_log: memory_kills::id_in_log(),
             fills_cgroup: cgroup.and_then(Cgroup::held).is_some_and(|held| resident >= held / 2),
             is_near_limit: resident >= headroom,
+            doubtful_deaths: 0,
         };
         let seconds = if reading.is_near_limit { 1.0 } else { headroom as f64 / FASTEST_GROWTH };
         (reading, Duration::from_secs_f64(seconds).clamp(SHORTEST_INTERVAL, LONGEST_INTERVAL))
@@ -82,12 +88,13 @@ impl Reading {
     fn confirmed_by(&self, last: &Self, written: &Self) -> Self {
         let is_outlived = (self.host_kills, self.cgroup_kills) == (last.host_kills, last.cgroup_kills);
         let Self { host_kills, cgroup_kills, .. } = *if is_outlived { self } else { written };
-        Self { host_kills, cgroup_kills, ..self.clone() }
+        Self { host_kills, cgroup_kills, doubtful_deaths: written.doubtful_deaths, ..self.clone() }
     }
 
     /// Whether the process that took this as its last was killed for its memory. The kernel's log has the last word, if it
-    /// names all the `victims` since. The next best is a control group that has outlasted the process.
-    fn ended_in_kill(&self, now: &Self, victims: impl FnOnce() -> Vec<u32>) -> bool {
+    /// names all the `victims` since. The next best is a control group that has outlasted the process. If neither can tell,
+    /// the doubt is counted in the reading of `now`.
+    fn ended_in_kill(&self, now: &mut Self, victims: impl FnOnce() -> Vec<u32>) -> bool {
         let kills = now.host_kills.unwrap_or(0).saturating_sub(self.host_kills.unwrap_or(0)) as usize;
         if now.boot != self.boot || kills == 0 {
             return false;
@@ -100,7 +107,10 @@ impl Reading {
         }
         match self.cgroup_kills.zip(now.cgroup_kills).filter(|((then, _), (now, _))| then == now) {
             Some(((_, then), (_, now))) => now > then && (self.fills_cgroup || self.is_near_limit),
-            None => self.is_near_limit,
+            None => {
+                now.doubtful_deaths = self.doubtful_deaths.saturating_add(1);
+                self.is_near_limit || now.doubtful_deaths >= COINCIDENCES
+            }
         }
     }
 }
@@ -109,9 +119,9 @@ impl Reading {
 pub fn open(dir: &Path, workers: &Workers) -> Option<String> {
     let path = dir.join("black-box");
     let cgroup = Cgroup::own();
-    let (now, _) = Reading::take(cgroup.as_ref());
+    let (mut now, _) = Reading::take(cgroup.as_ref());
     let crash =
-        fs::read_to_string(&path).ok().and_then(|record| crash_in(&record, &now, memory_kills::victims));
+        fs::read_to_string(&path).ok().and_then(|record| crash_in(&record, &mut now, memory_kills::victims));
     // A node whose disk is full can still serve what it has.
     let created =
         phantom_runtime::private::file_options().write(true).create(true).truncate(true).open(&path);
@@ -142,7 +152,7 @@ async fn follow(record: &'static File, mut written: Reading, cgroup: Option<Cgro
 }
 
 /// Why the process that wrote this record crashed, if it did.
-fn crash_in(record: &str, now: &Reading, victims: impl FnOnce() -> Vec<u32>) -> Option<&'static str> {
+fn crash_in(record: &str, now: &mut Reading, victims: impl FnOnce() -> Vec<u32>) -> Option<&'static str> {
     if record.contains(ABORTED) {
         return Some("it aborted, and its log says why");
     }
@@ -190,7 +200,7 @@ mod tests {
     }
 
     fn is_blamed(then: &Reading, now: &Reading, victims: &[u32]) -> bool {
-        crash_in(&then.heading(), now, || victims.to_vec()).is_some()
+        crash_in(&then.heading(), &mut now.clone(), || victims.to_vec()).is_some()
     }
 
     #[test]
@@ -206,16 +216,23 @@ mod tests {
         assert!(!is_blamed(&with_kills(3), &with_kills(4), &[]));
     }
 
-    /// See `journal/bugs/unseen-oom-never-fails-job.md`.
     #[test]
-    #[should_panic = "the kill is not put down to memory"]
-    fn a_kill_under_a_limit_that_a_new_container_cannot_see_is_put_down_to_memory() {
+    fn kills_in_a_row_under_a_limit_that_a_new_container_cannot_see_are_put_down_to_memory() {
         let in_group = |group, kills| Reading {
             cgroup_kills: Some((group, 0)),
             fills_cgroup: true,
             ..with_kills(kills)
         };
-        assert!(is_blamed(&in_group(1, 3), &in_group(2, 4), &[]), "the kill is not put down to memory");
+        let mut written = in_group(0, 3);
+        let mut group = 0;
+        let verdicts = [4, 5, 6, 7, 7, 8].map(|kills| {
+            group += 1;
+            let mut now = in_group(group, kills);
+            let is_blamed = crash_in(&written.heading(), &mut now, Vec::new).is_some();
+            written = in_group(group, kills).confirmed_by(&now, &now);
+            is_blamed
+        });
+        assert_eq!(verdicts, [false, false, true, true, false, false]);
     }
 
     #[test]
@@ -238,12 +255,12 @@ mod tests {
 
     #[test]
     fn a_process_that_was_told_to_stop_has_not_crashed_whatever_is_killed_while_it_is_down() {
-        assert_eq!(crash_in(&(near_limit(3).heading() + STOPPED), &with_kills(4), Vec::new), None);
+        assert_eq!(crash_in(&(near_limit(3).heading() + STOPPED), &mut with_kills(4), Vec::new), None);
     }
 
     #[test]
     fn an_earlier_builds_record_still_tells_of_an_abort() {
-        assert!(crash_in("boot 3\naborted", &with_kills(3), Vec::new).is_some());
+        assert!(crash_in("boot 3\naborted", &mut with_kills(3), Vec::new).is_some());
     }
 
     #[test]
@@ -252,6 +269,7 @@ mod tests {
             boot: "0".repeat(36),
             cgroup_kills: Some((u64::MAX, u64::MAX)),
             id_in_log: Some(u32::MAX),
+            doubtful_deaths: u8::MAX,
             ..with_kills(u64::MAX)
         };
         assert_eq!(longest.heading().len(), Reading::default().heading().len());

@@ -254,7 +254,9 @@ impl Cluster {
 
     /// Gives new routes to the passes that wait for them. One that cannot have any is stopped, and waits like any other.
     pub(super) fn reroute_passes(&mut self) {
-        let waiting = self.runs.awaiting_routes().filter_map(|attempt| {
+        let rested =
+            self.runs.awaiting_routes().filter(|it| self.runs.rest_of(&it.work, self.cx.now()).is_none());
+        let waiting = rested.filter_map(|attempt| {
             let (id, progress) = attempt.pass()?;
             Some((attempt.run, id, progress.resumed_from, progress.reached))
         });

@@ -98,6 +98,10 @@ impl Cluster {
 
     /// Whether a fault is not counted against its work, because waiting for a machine or a disk may end it.
     pub(super) fn is_excused(&self, work: &Work, fault: &Fault) -> bool {
+        if let Fault::Network(peer, _) = fault {
+            let peer = peer.as_ref().and_then(|peer| self.members.roster().at(peer));
+            return self.members.is_strained() || peer.is_some_and(|peer| !self.members.is_at_hand(peer));
+        }
         let Fault::Unreadable(_) = fault else {
             return self.members.excuses(fault, matches!(work, Work::Load(_)));
         };

@@ -279,6 +279,7 @@ impl Cluster {
         self.record_splits();
         self.review_stall();
         self.consider_bypassing();
+        self.stop_impatient_attempts();
         self.reconcile_standings();
         self.prepare_seats();
         self.review_held_commits();

@@ -88,6 +88,7 @@ impl Cluster {
                     self.members.note_reached(node, peer);
                 }
                 if self.members.note_probe(node, &peer, reached, &mut self.cx) {
+                    self.runs.explain_network_faults();
                     self.reconcile_standings();
                     self.members.probe_from_spot_nodes(&mut self.cx);
                 }

@@ -1,10 +1,14 @@
 //! What is at stake in a slow or silent node, and giving up the silent ones that are [no longer worth
 //! waiting for](crate::membership::Membership::price).
+//!
+//! Each attempt has its own price. A node is given up when the dearest attempt has paid that. While it is out of the ring and
+//! still waited for, each of the others is stopped as it pays its own, and begins again without the node.
 
 use std::time::Duration;
 
 use phantom_protocol::Order;
 use phantom_transport::Address;
+use tracing::info;
 
 use super::Cluster;
 use super::standings::is_load_on;
@@ -24,12 +28,15 @@ impl Cluster {
         let is_load = |attempt: &Attempt| is_load_on(attempt, &silent);
         let is_doomed = |attempt: &Attempt| attempt.group.overlaps(&silent) || is_load(attempt);
         // A load is stopped only once the silence is as long as the work before it.
-        let is_worth_it = |&node: &NodeId| match self.runs.attempts().any(is_load) {
-            true => silence >= self.members.price(&self.stake_in(node, is_load), silence),
-            false => silence * PART_OF_THE_PRICE >= self.members.price(&self.stake_in_silent(node), silence),
+        let is_worth_it = |&node: &NodeId| {
+            silence >= self.members.price(&self.stake_in(node, is_load), silence)
+                || !self.runs.attempts().any(is_load)
+        };
+        let is_quick = |&node: &NodeId| {
+            silence * PART_OF_THE_PRICE >= self.members.price(&self.stake_in_silent(node), silence)
         };
         let has_work = self.runs.attempts().any(|attempt| is_load(attempt) || attempt.pass().is_some());
-        if has_work && silent.iter().all(is_worth_it) {
+        if has_work && silent.iter().all(|node| is_worth_it(node) && is_quick(node)) {
             self.stop_for_fault(is_doomed);
             self.reroute_around(&silent);
             self.members.bypass(silent);
@@ -43,6 +50,27 @@ impl Cluster {
         if self.members.roster().session_of(node).is_some() && !self.members.bears_unheard(node, &stake) {
             self.fail_node(node);
         }
+    }
+
+    /// Stops the attempts that have paid their own price for a node which others still wait for.
+    pub(super) fn stop_impatient_attempts(&mut self) {
+        let awaited = self.members.awaited_by_work();
+        let has_paid = |attempt: &&Attempt| {
+            let is_in_the_way = |&&(node, _): &&(NodeId, Duration)| {
+                attempt.group.overlaps(&[node]) || is_load_on(attempt, &[node])
+            };
+            awaited.iter().find(is_in_the_way).is_some_and(|&(node, lost)| {
+                lost >= self.members.price(&self.stake_in(node, |it| it.run == attempt.run), lost)
+            })
+        };
+        let paid = Vec::from_iter(self.runs.attempts().filter(has_paid).map(|it| (it.run, it.layout())));
+        if paid.is_empty() {
+            return;
+        }
+        info!(attempts = paid.len(), "some work goes on without a node that other work waits for");
+        self.stop_for_fault(|attempt| paid.iter().any(|&(run, _)| run == attempt.run));
+        paid.iter().filter_map(|&(_, layout)| layout).for_each(|layout| self.runs.set_aside(layout));
+        self.members.request_judgement();
     }
 
     /// Tells a node whether its work should go on waiting for a peer. If not, that work meets a fault.
@@ -87,7 +115,7 @@ impl Cluster {
         own.filter_map(time).max().unwrap_or_default()
     }
 
-    /// What it would undo of some attempts to do without a node.
+    /// What it would undo of some attempts to do without a node. They run side by side, so the one with most to lose decides.
     pub(super) fn stake_in(&self, node: NodeId, counts: impl Fn(&Attempt) -> bool) -> Stake {
         let now = self.cx.now();
         let has_layout = |attempt: &Attempt| attempt.pass().is_some() || attempt.is_mending();
@@ -99,7 +127,6 @@ impl Cluster {
             awaits_spare: successor_since.is_some_and(|since| now < since + building),
             ..Stake::default()
         };
-        let mut passes = Vec::new();
         for attempt in self.runs.attempts().filter(|attempt| counts(attempt)) {
             let age = now - attempt.started_at;
             let is_member = attempt.group.overlaps(&[node]);
@@ -110,7 +137,7 @@ impl Cluster {
                 Work::Layout(_) if is_member => stake.unsaved = stake.unsaved.max(age),
                 Work::Pass(id) if is_member => {
                     let Some(pass) = self.passes.get(id) else { continue };
-                    passes.push(age.min(now - pass.saved_at));
+                    stake.unsaved = stake.unsaved.max(age.min(now - pass.saved_at));
                 }
                 // It would be rerouted, and begin again to store what it has computed.
                 Work::Pass(_) if attempt.replicas.iter().flatten().any(|&it| it == node) => {
@@ -123,8 +150,6 @@ impl Cluster {
             }
             stake.runs.insert(attempt.run);
         }
-        // Passes share the node's time, so each has had only its part of it.
-        stake.unsaved = stake.unsaved.max(passes.iter().sum::<Duration>() / passes.len().max(1) as u32);
         stake
     }
 }

@@ -68,8 +68,9 @@ impl Cluster {
             return;
         }
         let running = self.runs.attempts().filter(|attempt| matches!(attempt.work, Work::Sum(_))).count();
-        let waiting =
-            self.tables.jobs.summable().filter(|&id| self.runs.attempt_at(&Work::Sum(id)).is_none());
+        let is_due =
+            |work| self.runs.attempt_at(&work).is_none() && self.runs.rest_of(&work, self.cx.now()).is_none();
+        let waiting = self.tables.jobs.summable().filter(|&id| is_due(Work::Sum(id)));
         for id in waiting.take(SUMS_AT_ONCE.saturating_sub(running)).collect::<Vec<_>>() {
             let terms = self.tables.jobs[id].terms();
             let lost: Vec<_> =

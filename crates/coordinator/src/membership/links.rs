@@ -55,6 +55,11 @@ impl Membership {
         !self.is_either_busy(link) && !self.detector.is_overdue(link.1)
     }
 
+    /// Whether the leader knows of nothing that would keep a node from answering.
+    pub fn is_at_hand(&self, node: NodeId) -> bool {
+        self.standing(node).rights().is_fit && self.are_ends_listening((node, node))
+    }
+
     /// Whether a probe is under way that would put a node out of the ring if it failed.
     pub(super) fn may_find_cut_in_ring(&self) -> bool {
         let is_in_ring = |(from, to): Link| self.ring.contains(from) && self.ring.contains(to);

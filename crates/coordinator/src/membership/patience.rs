@@ -6,6 +6,7 @@
 //!
 //! A node is *silent* to the leader, or to a peer that says so. While it is waited for it gets no new work.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use phantom_protocol::{RunId, STRETCH};
 use tracing::warn;
 
 use super::Membership;
+use super::node::Node;
 use super::standing::{Duty, Standing};
 use crate::ids::NodeId;
 
@@ -56,6 +58,8 @@ pub(super) struct Patience {
     cut_off: BTreeSet<NodeId>,
     /// The nodes that have stopped when they were told to, and until when their seats are kept for them.
     restarting: BTreeMap<NodeId, Duration>,
+    /// Since when some node has always been among those.
+    restarting_since: Duration,
 }
 
 /// The silent node that was last given up.
@@ -155,6 +159,14 @@ impl Membership {
         is_borne
     }
 
+    /// The nodes that are out of the ring while work waits for them, each with the time that it has cost. The dearest come first.
+    pub fn awaited_by_work(&self) -> Vec<(NodeId, Duration)> {
+        let Patience { unheard, cut_off, silences, .. } = &self.patience;
+        let mut awaited = Vec::from_iter(unheard.union(cut_off).map(|node| (*node, silences[node].lost)));
+        awaited.sort_by_key(|&(_, lost)| Reverse(lost));
+        awaited
+    }
+
     /// The nodes that should sit out for a cut and that runs still rely on, each with the other end.
     pub fn engaged_ends_of_cuts(&self) -> BTreeMap<NodeId, NodeId> {
         if self.cuts.is_empty() {
@@ -182,11 +194,18 @@ impl Membership {
         }
     }
 
-    /// Keeps the seats of a node that was told to stop for so long, unless it is not meant to come back.
+    /// Keeps the seats of a node that was told to stop for so long, unless it could not take them again. Stops that overlap
+    /// share twice that time, or they could keep all work waiting for ever.
     pub fn expect_restart(&mut self, id: NodeId, within: Duration) {
         self.patience.restarting.retain(|_, until| self.now < *until);
-        if self.roster.get(id).is_some_and(|node| !node.is_spot() && !node.record.draining) {
-            self.patience.restarting.insert(id, self.now + within);
+        if self.patience.restarting.is_empty() {
+            self.patience.restarting_since = self.now;
+        }
+        let may_return =
+            |node: &Node| !node.is_spot() && !node.record.draining && !node.is_quarantined(self.now);
+        if self.roster.get(id).is_some_and(may_return) {
+            let until = (self.now + within).min(self.patience.restarting_since + 2 * within);
+            self.patience.restarting.insert(id, until);
         }
     }
 

@@ -487,6 +487,7 @@ impl Attempt {
             building,
             used_at: now,
             vacated_since: None,
+            is_set_aside: false,
         })
     }
 }

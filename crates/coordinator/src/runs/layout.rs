@@ -24,6 +24,8 @@ pub struct Layout {
     pub building: Duration,
     /// When its passes were asked to save, so that it can be dropped.
     pub vacated_since: Option<Duration>,
+    /// Whether it is kept only for the passes that wait for a member, while other work goes on without that.
+    pub is_set_aside: bool,
 }
 
 impl Layout {
@@ -63,6 +65,11 @@ impl Runs {
 
     pub fn set_vacated_since(&mut self, id: LayoutId, since: Option<Duration>) {
         self.layouts.get_mut(&id).expect("the layout exists").vacated_since = since;
+    }
+
+    /// Gives a layout no further work until all its members are back in the ring.
+    pub fn set_aside(&mut self, id: LayoutId) {
+        self.layouts.get_mut(&id).expect("the layout exists").is_set_aside = true;
     }
 
     /// Drops the layouts of a snapshot that is gone, and what is known of them.

@@ -102,8 +102,9 @@ impl Runs {
         self.layouts.values()
     }
 
+    /// Those that may be given work.
     pub fn layouts_of(&self, snapshot: RunId) -> impl Iterator<Item = &Layout> {
-        self.layouts().filter(move |layout| layout.snapshot == snapshot)
+        self.layouts().filter(move |layout| layout.snapshot == snapshot && !layout.is_set_aside)
     }
 
     /// The attempts at layouts of a snapshot.
@@ -292,12 +293,12 @@ impl Runs {
         self.forgive_faults(work);
     }
 
-    /// Counts an attempt's fault against its work, and says whether to give the work up. The network is never a
-    /// reason to: it heals, or the ring closes around the break.
+    /// Counts an attempt's fault against its work, and says whether to give the work up.
     pub fn count_fault(&mut self, run: RunId, fault: &Fault, now: Duration) -> bool {
         let attempt = &self.attempts[&run];
         match fault {
-            Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
+            Fault::Network(_, reason) => self.count_network_fault(run, reason, now),
+            Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::Inaccessible(..) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
             Fault::OutOfMemory(_) if attempt.has_run_alone && attempt.follows.is_empty() => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {

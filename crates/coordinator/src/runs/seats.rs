@@ -139,12 +139,17 @@ impl Runs {
         }
     }
 
-    /// Drops the layouts that have a member which may no longer compute. The seats of one are remembered,
+    /// Drops the layouts that have a member which may no longer compute, or that nothing waits for any more. The seats of one are remembered,
     /// unless the snapshot's work had gone over to another on the same nodes.
     pub fn drop_broken_layouts(&mut self, members: &Membership, cx: &mut Context) {
+        for layout in self.layouts.values_mut().filter(|layout| layout.is_set_aside) {
+            layout.is_set_aside = !members.are_in_ring(layout.group.nodes());
+        }
+        let forsaken = self.layouts().filter(|layout| layout.is_set_aside && !self.is_in_use(layout.id));
+        let forsaken = Vec::from_iter(forsaken.map(|layout| layout.id));
         let is_broken = |layout: &Layout| {
             let computes = |&node: &NodeId| members.standing(node).rights().keeps == Duty::Compute;
-            !layout.group.nodes().iter().all(computes)
+            forsaken.contains(&layout.id) || !layout.group.nodes().iter().all(computes)
         };
         let is_superseded = |layout: &Layout| {
             self.layouts_of(layout.snapshot)

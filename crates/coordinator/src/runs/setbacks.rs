@@ -6,14 +6,28 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use phantom_protocol::RunId;
+
 use super::{Attempt, Runs, Work};
 use crate::ids::NodeId;
+
+/// Some work is given up after so many faults of the network that no verdict on a node explains. That takes six minutes at least.
+const NETWORK_FAULT_LIMIT: u32 = 32;
+/// So many are tried again at once, which is enough to find a node that is to blame.
+const QUICK_TRIES: u32 = 3;
+/// Later tries are so far apart, doubling each time.
+const SHORTEST_GAP: Duration = Duration::from_millis(200);
+const LONGEST_GAP: Duration = Duration::from_secs(16);
 
 /// What has interrupted one piece of work since it last made progress.
 #[derive(Default)]
 pub(super) struct Setbacks {
     /// How often the first node has lost the second, while both stayed up.
     links: BTreeMap<(NodeId, NodeId), u32>,
+    /// How many faults of the network it has met that no verdict explains.
+    unexplained: u32,
+    /// Until when it is not tried again for those, and why.
+    rest: Option<(Duration, String)>,
     /// How often each node has failed under it.
     failures: BTreeMap<NodeId, u32>,
     /// How often each node that only stores has failed to take a copy.
@@ -35,6 +49,37 @@ impl Runs {
             (node, its_own.map(|(_, count)| count).sum())
         };
         std::cmp::max_by_key(involvement(reporter), involvement(peer), |&(_, count)| count)
+    }
+
+    /// Counts an attempt's fault of the network against its work, whose tries are then further apart. Says whether to give it up.
+    pub(super) fn count_network_fault(&mut self, run: RunId, reason: &str, now: Duration) -> bool {
+        let attempt = &self.attempts[&run];
+        let Setbacks { unexplained, rest, .. } = self.setbacks.entry(attempt.work.clone()).or_default();
+        *unexplained += 1;
+        // A pass that is rerouted tries again within one attempt.
+        let tried_at = rest.as_ref().map_or(attempt.started_at, |&(until, _)| until.max(attempt.started_at));
+        *rest = unexplained.checked_sub(QUICK_TRIES + 1).map(|doublings| {
+            let gap = SHORTEST_GAP.saturating_mul(2u32.saturating_pow(doublings)).min(LONGEST_GAP);
+            let why = format!(
+                "it has met {unexplained} faults of the network, and will be tried again: {reason:.200}"
+            );
+            (now.max(tried_at + gap), why)
+        });
+        *unexplained >= NETWORK_FAULT_LIMIT
+    }
+
+    /// Why some work is not to be tried again yet, if that is so.
+    pub fn rest_of(&self, work: &Work, now: Duration) -> Option<&str> {
+        let (until, reason) = self.setbacks.get(work)?.rest.as_ref()?;
+        (now < *until).then_some(reason)
+    }
+
+    /// Forgives all faults of the network, since a node has failed or a link has changed.
+    pub fn explain_network_faults(&mut self) {
+        for setbacks in self.setbacks.values_mut() {
+            setbacks.unexplained = 0;
+            setbacks.rest = None;
+        }
     }
 
     /// Counts a node's failure to take a copy against the work that stores there and `is_set_back`. Says whether there is any.
@@ -87,6 +132,10 @@ impl Runs {
             *failures += 1;
             *failures
         };
-        interrupted.into_iter().map(count).max().unwrap_or(0)
+        let most = interrupted.into_iter().map(count).max();
+        if most.is_some() {
+            self.explain_network_faults();
+        }
+        most.unwrap_or(0)
     }
 }

@@ -17,8 +17,9 @@ use super::passes::{self, Urgency};
 use super::plan::Plan;
 use super::portions::Share;
 use super::queue::{Queue, Queued, came_together};
+use super::waits::wait_out_rest;
 use super::{growth, layouts, resuming, slots};
-use crate::runs::{Attempt, Layout};
+use crate::runs::{Attempt, Layout, Work};
 use crate::view::View;
 use crate::work::Pass;
 
@@ -50,7 +51,8 @@ enum Place<'a> {
 impl<'a> Dispatcher<'a> {
     /// Resumes a pass where it was being moved to, or else in the least busy group that has room for it.
     pub fn resume(&self, pass: &Pass) -> Result<Decision, Verdict> {
-        let destination = self.view.runs.layouts().find(|layout| pass.destination == Some(layout.id));
+        wait_out_rest(self.view, Work::Pass(pass.record.id))?;
+        let destination = self.view.runs.layouts_of(self.snapshot).find(|it| pass.destination == Some(it.id));
         // Groups that were formed for another batch would be more than this one asked for.
         let is_allowed = |layout: &&Layout| {
             pass.record.options.groups.is_none_or(|count| {

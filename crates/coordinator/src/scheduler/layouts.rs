@@ -16,7 +16,7 @@ use crate::ids::{LayoutId, NodeId};
 use crate::placement::Ring;
 use crate::queries::presence::Presence;
 use crate::runs::misfits::{Misfit, Refit};
-use crate::runs::{Layout, memory};
+use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::{placement, sizing};
 
@@ -173,6 +173,9 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict 
     }
     if !view.members.are_in_ring(nodes) {
         return wait("a member of its group is silent");
+    }
+    if let Some(reason) = view.runs.rest_of(&Work::Layout(snapshot), view.cx.now()) {
+        return wait(reason);
     }
     if let Some(obstacle) = seats::obstacle_to_building(view, snapshot, nodes) {
         return obstacle.into();

@@ -13,7 +13,8 @@ use phantom_protocol::RunId;
 
 use super::decision::{Decision, Lack, Need, Obstacle, Verdict, Wait};
 use super::layouts;
-use crate::runs::{Attempt, memory};
+use super::waits::wait_out_rest;
+use crate::runs::{Attempt, Work, memory};
 use crate::view::View;
 use crate::work::Load;
 use crate::{like, placement, sizing};
@@ -55,6 +56,7 @@ pub fn start(view: View, load: &Load, is_overdue: bool) -> Result<Decision, Verd
         }
         return Ok(Decision::FailLoad(load.key.clone(), ErrorKind::Refused.because(reason)));
     }
+    wait_out_rest(view, Work::Load(load.key.clone()))?;
     if load.outgrown_ring >= Some(members.ring().nodes().len()) && members.expects_nodes() {
         let reason = "it does not fit on the machines that are up, and waits for the others";
         return Err(Obstacle::Own(Wait::for_time(reason)).into());

@@ -15,7 +15,7 @@ use phantom_protocol::RunId;
 use super::decision::{Obstacle, Wait};
 use crate::ids::{LayoutId, NodeId};
 use crate::queries::presence::Presence;
-use crate::runs::{Attempt, Group, Layout, Seating, memory};
+use crate::runs::{Attempt, Group, Layout, Seating, Work, memory};
 use crate::view::View;
 use crate::{placement, sizing};
 
@@ -89,6 +89,7 @@ fn mend(view: View, id: LayoutId, seating: &Seating) -> Option<Mending> {
     let stored = view.tables.snapshots.get(snapshot).filter(|it| it.shape.shards.len() == ranks.len())?;
     let is_wanted = view.tables.jobs.open().any(|job| job.snapshot == snapshot)
         && !awaits_a_restart(view, seating)
+        && view.runs.rest_of(&Work::Layout(snapshot), view.cx.now()).is_none()
         && !is_superseded(view, seating);
     let vacancies = vacancies(view, seating);
     if !is_wanted || 2 * vacancies.len() > holders.len() {

@@ -7,7 +7,7 @@ use super::decision::{Decision, Grant, Lack, Need, Obstacle, Verdict, Wait};
 use super::leeway::LEEWAY;
 use super::{layouts, slots};
 use crate::runs::misfits::{Misfit, Refit};
-use crate::runs::{Layout, memory};
+use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 
 /// Fails if these jobs cannot start beside the running passes, however much memory those leave.
@@ -104,4 +104,10 @@ pub fn may_fit_with_reserve(view: View, layout: &Layout, job: JobId, grant: Gran
 
 pub fn enlarge(layout: &Layout) -> Decision {
     Decision::EnlargeGroups(layout.snapshot, layout.group.nodes().len())
+}
+
+/// Has work wait that rests after faults of the network.
+pub fn wait_out_rest(view: View, work: Work) -> Result<(), Verdict> {
+    let reason = view.runs.rest_of(&work, view.cx.now());
+    reason.map_or(Ok(()), |reason| Err(Obstacle::Own(Wait::for_time(reason)).into()))
 }

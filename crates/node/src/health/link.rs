@@ -3,15 +3,18 @@
 //! The padding competes with whatever else the node is sending, so the speed is taken from the bytes on all of its
 //! connections. Several partners are used at once, so that one which is slow or busy does not limit the result.
 
+use std::future::{pending, ready};
 use std::pin::pin;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::future::{join_all, maybe_done};
+use futures::stream::FuturesUnordered;
 use phantom_protocol::Speed;
 use phantom_runtime::Workers;
-use phantom_transport::{Address, CallError, Client, Network, Request, Server};
+use phantom_transport::{Address, CallError, Client, Network, Ping, Request, Server};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -28,9 +31,9 @@ const HANDSHAKE_POLL: Duration = Duration::from_millis(2);
 const FIRST_CALL: usize = 128 << 10;
 const LARGEST_CALL: usize = 512 << 10;
 const CALLS_AT_ONCE: usize = 4;
-/// A node that has had no more traffic than this while it asked for padding has heard only the leader. It is cut off from its
-/// partners, which is for the leader's probes to judge, and says nothing of its speed.
-const HEARTBEATS_BYTES: u64 = 2 << 10;
+/// If no padding has arrived whole, a partner must answer a bare call within this time. Otherwise the node is cut off from its
+/// partners, or they are all behind, and its traffic says nothing of its speed.
+const LONGEST_ANSWER: Duration = Duration::from_millis(1200);
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
 
@@ -109,12 +112,15 @@ impl<'a> Transfer<'a> {
     async fn measure(&self, partners: &[Address], enough: f64, workers: &Workers) -> Option<Speed> {
         let streams = partners.iter().cycle().take(CALLS_AT_ONCE).map(|partner| self.stream(partner, enough));
         let mut streams = pin!(join_all(streams));
-        let traffic = || Direction::In.total(self.network) + Direction::Out.total(self.network);
-        let traffic_before = traffic();
+        let pings = partners.iter().map(|partner| self.client.call(partner, &Ping));
+        let mut pings = FuturesUnordered::from_iter(pings).filter(|answer| ready(answer.is_ok()));
+        let mut answer = pin!(maybe_done(timeout(LONGEST_ANSWER, pings.next())));
         let mut flowing_since = self.started_at;
         let mut runnable_before = workers.runnable_time();
         let outcomes = tokio::select! {
             biased;
+            // These go out ahead of the padding.
+            never = async { answer.as_mut().await; pending().await } => never,
             outcomes = &mut streams => Some(outcomes),
             _ = timeout(LONGEST_HANDSHAKE, self.flow()) => {
                 flowing_since = Instant::now();
@@ -122,15 +128,16 @@ impl<'a> Transfer<'a> {
                 timeout(LONGEST, streams).await.ok()
             }
         };
-        if traffic() - traffic_before <= HEARTBEATS_BYTES {
-            return None;
-        }
         let best = outcomes.map_or(Some(0.0), |outcomes| outcomes.into_iter().flatten().reduce(f64::max))?;
         let at_least = best.max(self.rate_over(self.started_at.elapsed()));
         // While this thread was busy or kept from running, the link may have been idle for want of it.
         let runnable = workers.runnable_time().zip(runnable_before);
         let runnable = runnable.map_or(Duration::ZERO, |(after, before)| after.saturating_sub(before));
         let at_most = at_least.max(self.rate_over(flowing_since.elapsed().saturating_sub(runnable)));
+        if self.delivered.load(Relaxed) == 0 {
+            answer.as_mut().await;
+            answer.take_output()?.ok()??.ok()?;
+        }
         Some(Speed { at_least, at_most })
     }
 
@@ -192,6 +199,22 @@ mod tests {
         let transfer = Transfer::new(&network, &client, Direction::In);
         let partners = [Address::new("host", silent.port())];
         assert!(transfer.measure(&partners, f64::INFINITY, &Workers::inline()).await.is_none());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn nor_has_one_that_talks_a_little_with_others_meanwhile() {
+        let network = Network::in_process();
+        let silent = network.listen(&Address::new("host", 0)).await.unwrap();
+        let listener = network.listen(&Address::new("host", 0)).await.unwrap();
+        let other = Address::new("host", listener.port());
+        tokio::spawn(serve(Server::new()).serve(listener));
+        let client = Client::new(network.clone());
+        let transfer = Transfer::new(&network, &client, Direction::In);
+        let partners = [Address::new("host", silent.port())];
+        let workers = Workers::inline();
+        let talk = client.call(&other, &Padding(64 << 10));
+        let (speed, talked) = tokio::join!(transfer.measure(&partners, f64::INFINITY, &workers), talk);
+        assert!(talked.is_ok() && speed.is_none(), "{speed:?}");
     }
 
     #[tokio::test(start_paused = true)]

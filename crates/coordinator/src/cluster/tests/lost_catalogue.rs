@@ -320,7 +320,13 @@ fn a_power_cut_may_kill_one_machine_unless_the_rest_could_hide_a_forgotten_write
             rig.rejoin(0..survivors);
             rig.wait(30);
         }
-        rig.cluster.check(Access::Write).is_ok()
+        let goes_on = rig.cluster.check(Access::Write).is_ok();
+        let advice = format!(
+            "start more of n{}; if they are gone for good, see `phantom catalogue accept-loss",
+            machines - 1
+        );
+        assert!(goes_on || rig.cluster.status().waiting.unwrap().contains(&advice));
+        goes_on
     };
     assert_eq!([2, 3, 4, 5].map(|machines| goes_on(machines, "apart", true)), [false, false, true, true]);
     assert_eq!([2, 3, 4, 5].map(|machines| goes_on(machines, "m0", false)), [false, false, true, true]);
@@ -429,6 +435,10 @@ fn a_blank_disk_completes_no_vote_for_the_catalogue_of_a_machine_that_it_may_hav
         // It has been welcomed, and knows the cluster's id when it calls again.
         rig.rejoin(0..1);
         assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("n0 may have gone on alone"));
+        let advice = rig.cluster.status().waiting.unwrap();
+        assert!(
+            advice.contains("start every other node") && advice.contains("`phantom catalogue accept-loss")
+        );
         rig.act(Cluster::accept_loss).unwrap();
         assert!(rig.cluster.check(Access::Write).is_ok());
     }

@@ -153,17 +153,14 @@ fn holds_one_back(commits: bool) -> bool {
     })
 }
 
-/// An open bug: see `journal/bugs/restarts-in-turn-starve-jobs.md`.
 #[test]
-#[should_panic = "the large job is given no turn"]
 fn a_large_job_is_given_a_turn_although_small_work_ends_between_the_stops() {
     assert!(holds_one_back(false));
     assert!(holds_one_back(true), "the large job is given no turn");
 }
 
-/// An open bug, in the same record. A pass of `rows` saves nothing, as this one does.
+/// A pass of `rows` saves nothing, as this one does.
 #[test]
-#[should_panic = "no turn is long enough"]
 fn a_pass_that_cannot_save_gets_the_time_to_end_while_nodes_are_restarted_in_turn() {
     const NEEDED: Duration = Duration::from_secs(30);
     let mut rig = Rig::new(4, None);
@@ -212,9 +209,7 @@ fn starts_beside_two_restarting_nodes(is_announced: bool) -> bool {
     })
 }
 
-/// An open bug, in the same record.
 #[test]
-#[should_panic = "the job never starts"]
 fn two_nodes_that_keep_restarting_do_not_hold_up_the_others() {
     assert!(starts_beside_two_restarting_nodes(false));
     assert!(starts_beside_two_restarting_nodes(true), "the job never starts");

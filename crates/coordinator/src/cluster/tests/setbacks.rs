@@ -109,3 +109,40 @@ fn a_rack_whose_sessions_broke_under_work_is_probed_and_sits_out_although_it_is_
     }
     assert_eq!(rig.left_out(), ["n2", "n3", "n4", "n5", "n6"]);
 }
+
+/// Has each attempt at a job meet a fault at once, for so long. Returns how many there were.
+fn fail_every_attempt(rig: &mut Rig, seconds: u32, fault: &Fault) -> usize {
+    let fails = |_: &u32| {
+        rig.tick_after(Duration::from_millis(250));
+        let member = rig.passes.values().flat_map(BTreeMap::keys).next().copied();
+        member.map(|member| rig.fail(member, fault.clone())).is_some()
+    };
+    (0..4 * seconds).filter(fails).count()
+}
+
+#[test]
+fn work_that_meets_faults_of_the_network_for_no_known_cause_rests_ever_longer_and_then_fails_with_the_fault()
+{
+    for fault in [Fault::Network(None, "it did not answer".into()), lost(1)] {
+        let mut rig = Rig::new(2, None);
+        rig.submit_to("g", vec![lone(0, "a")], 1);
+        let at_first = fail_every_attempt(&mut rig, 60, &fault);
+        assert!((8..16).contains(&at_first), "{at_first} attempts");
+        assert!(rig.job(1).waiting.unwrap().contains("it did not answer"));
+        assert_eq!(at_first + fail_every_attempt(&mut rig, 600, &fault), 32);
+        assert_eq!((rig.job(1).state, rig.job(1).error.unwrap()), (JobState::Failed, fault.to_string()));
+    }
+}
+
+#[test]
+fn faults_of_the_network_that_deaths_explain_never_fail_a_job() {
+    let mut rig = one_job_running();
+    for _ in 0..40 {
+        let members = members(&rig);
+        rig.fail(members[0], lost(members[1]));
+        rig.kill(members[1]);
+        rig.start(members[1]);
+        rig.wait(1);
+    }
+    assert_eq!(rig.running(), [1]);
+}

@@ -1,5 +1,4 @@
 //! What other work has at stake in a silent node should not decide how long a job waits for it.
-//! These are open bugs: see `journal/bugs/one-patience-for-all-work.md`.
 
 use super::*;
 
@@ -19,7 +18,6 @@ fn is_restarted_beside(newcomers: usize) -> bool {
 }
 
 #[test]
-#[should_panic = "a minute of work is thrown away"]
 fn a_short_pause_restarts_no_long_job_although_others_have_just_begun() {
     assert!(!is_restarted_beside(0));
     assert!(!is_restarted_beside(3), "a minute of work is thrown away");
@@ -43,8 +41,39 @@ fn goes_on_beside(unsaved: u32) -> bool {
 }
 
 #[test]
-#[should_panic = "the short job still waits"]
 fn work_with_seconds_unsaved_goes_on_without_a_node_that_long_work_waits_for() {
     assert!(goes_on_beside(0));
     assert!(goes_on_beside(300), "the short job still waits");
+}
+
+#[test]
+fn passes_on_one_layout_part_ways_and_the_long_one_goes_on_when_the_node_is_back() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    let long = rig.pass().0;
+    rig.wait(70);
+    rig.submit_to("g", vec![lone(1, "b")], 1);
+    rig.wait(1);
+    rig.hush(1..2, 12);
+    let members = |rig: &Rig| Vec::from_iter(rig.passes.values().map(BTreeMap::len));
+    assert_eq!((rig.pass().0, members(&rig)), (long, vec![4, 3]));
+    rig.hush(0..0, 2);
+    assert_eq!((rig.pass().0, members(&rig)), (long, vec![4, 3]));
+    (0..2).for_each(|_| rig.finish());
+    assert_eq!(
+        [1, 2].map(|id| (rig.job(id).state, rig.job(id).resumed_from.len())),
+        [0, 1].map(|it| (JobState::Done, it))
+    );
+}
+
+#[test]
+fn a_job_that_is_submitted_meanwhile_does_not_wait_out_the_price_of_a_long_one() {
+    let mut rig = Rig::new(4, None);
+    rig.submit_to("g", vec![lone(0, "a")], 1);
+    rig.wait(300);
+    rig.tell(0, Report::Probed(address(2), false));
+    rig.submit_to("g", vec![lone(1, "b")], 1);
+    rig.wait(2);
+    assert_eq!(Vec::from_iter(rig.passes.values().map(BTreeMap::len)), [4, 3]);
+    assert_eq!(rig.job(1).resumed_from, [0u64; 0]);
 }
