@@ -18,6 +18,9 @@
 | While links heal, the ends that sit out stay the same. The last link of a healing node used to put its working end out | `judgement.rs` |
 | A layout is regrown when all that left together are back, or none has come for a timeout | `settling.rs` |
 
+On 1,000 nodes the voters also changed 77 times in 130 s, as late nodes lost their votes and regained them. Each change sends every node a stamp, which makes more of them late.
+So among many nodes, late voters are dropped together, once in a minute at that size, unless the prompt ones lack slack (`history/mod.rs`, tested in `cluster/tests/voters.rs`).
+
 **What differs from the design.** Probes have no numbers, since a node has one in flight for each peer. The epoch still ends at the first loss: no run begins until the event is over, so there is no second.
 An event waits up to three timeouts for probes, because one finds the cut and another surveys it. Returns are gathered for a whole timeout, since the five came 2 to 3 s apart, and work goes on meanwhile.
 The lag is that of the sockets' thread's timers, and leaves out the queue at the port.

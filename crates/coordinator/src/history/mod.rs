@@ -69,6 +69,8 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const TIME_TO_RESTART: Duration = Duration::from_secs(2);
 /// Each step sends stamps to every node. So among more than `FEW_NODES`, newcomers are gathered for this long for each further one.
 const GATHERING: Duration = Duration::from_millis(5);
+/// Late voters are gathered for longer, since the stamps of the step that drops some make others late.
+const GATHERING_THE_LATE: Duration = Duration::from_millis(60);
 const FEW_NODES: usize = 32;
 /// The name of the mark that a catalogue has from when writes are given back to it, or it is moved, until it is sound.
 const RECOVERING: &str = "recovering";
@@ -531,11 +533,17 @@ impl History {
         true
     }
 
-    /// Whether it is too soon for a step that would only add a few to the `last` voters.
+    /// Whether it is too soon for a step that would only add a few to the `last` voters, or drop late ones that hold nobody up.
     fn is_gathering(&self, last: &Voters, wanted: &BTreeSet<&str>, now: Duration) -> bool {
-        now < self.stepped_at + GATHERING * self.turnout.count().saturating_sub(FEW_NODES) as u32
+        let dropped = Vec::from_iter(last.iter().filter(|voter| !wanted.contains(voter.node.as_str())));
+        let may_stay = || {
+            dropped.iter().all(|voter| self.turnout.is_only_late(&voter.node))
+                && last.has_slack(|node| self.turnout.is_prompt(node))
+        };
+        let for_each_node = if dropped.is_empty() { GATHERING } else { GATHERING_THE_LATE };
+        now < self.stepped_at + for_each_node * self.turnout.count().saturating_sub(FEW_NODES) as u32
             && wanted.len() < 2 * last.iter().count()
-            && last.iter().all(|voter| wanted.contains(voter.node.as_str()))
+            && (dropped.is_empty() || may_stay())
     }
 
     fn set_of(&self, voters: Vec<Voter>) -> Voters {

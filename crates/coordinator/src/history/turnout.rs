@@ -126,6 +126,13 @@ impl Turnout {
         self.nodes.get(name).is_some_and(|node| node.pace == Pace::Prompt)
     }
 
+    /// Whether a node is behind with its stamps, and nothing else would keep it from voting.
+    pub fn is_only_late(&self, name: &str) -> bool {
+        self.nodes
+            .get(name)
+            .is_some_and(|node| node.pace < Pace::Prompt && !node.is_spot && !node.is_draining)
+    }
+
     /// Whether a node has written down a stamp since it joined.
     pub fn has_caught_up(&self, name: &str) -> bool {
         self.nodes.get(name).is_some_and(|node| node.stamp.is_some())

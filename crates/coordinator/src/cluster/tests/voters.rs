@@ -253,3 +253,22 @@ fn the_lead_is_offered_for_voters_that_call_only_a_standby_although_no_shard_is_
     }
     assert!(rig.cluster.should_offer_lead());
 }
+
+#[test]
+fn nodes_that_are_late_in_turn_among_many_change_the_voters_seldom() {
+    let mut rig = shared(300, |_, _| {});
+    let mut sets = vec![rig.cluster.status().voters];
+    // Each second one more node falls behind with its stamps, and the one that has been so for ten seconds catches up.
+    for second in 0..40usize {
+        rig.silent = second.saturating_sub(10)..second;
+        rig.write();
+        for _ in 0..4 {
+            rig.silent.clone().for_each(|node| rig.tell(node, Report::Heartbeat(rig.vitals(node))));
+            rig.tick_after(Duration::from_millis(250));
+            sets.push(rig.cluster.status().voters);
+        }
+        assert!(rig.is_acknowledged());
+    }
+    sets.dedup();
+    assert!((2..=6).contains(&sets.len()), "{} sets of voters", sets.len());
+}
