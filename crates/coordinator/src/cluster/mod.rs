@@ -279,6 +279,7 @@ impl Cluster {
         self.record_splits();
         self.review_stall();
         self.consider_bypassing();
+        self.stop_impatient_attempts();
         self.reconcile_standings();
         self.prepare_seats();
         self.review_held_commits();
@@ -318,6 +319,9 @@ impl Cluster {
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
         self.reconcile_standings();
+        if self.members.review_settling() {
+            self.cx.wake_scheduler();
+        }
         self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.history.is_sound() {
