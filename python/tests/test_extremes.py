@@ -349,7 +349,9 @@ def test_series_that_could_be_matched_in_two_ways_are_refused(cluster: phantom.C
     ids = pd.Series([1, 2, 3])
     with pytest.raises(phantom.InvalidInput, match="different orders"):
         cluster.load(name, {"src": ids, "dst": ids.sort_values(ascending=False)})
-    assert cluster.load(name, {"src": ids[:-1], "dst": ids[1:]}).edges == 2
+    with pytest.raises(phantom.InvalidInput, match="other labels"):
+        cluster.load(name, {"src": ids[:-1], "dst": ids[1:]})
+    assert cluster.load(name, {"src": ids[:-1], "dst": list(ids[1:])}).edges == 2
 
 
 def test_the_labels_of_rows_are_not_taken_for_their_values(cluster: phantom.Cluster, name: str) -> None:
