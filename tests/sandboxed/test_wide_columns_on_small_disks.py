@@ -11,7 +11,7 @@ from .rigs.cluster import Client
 from .rigs.loopback import Loopback
 
 MACHINES = "abc"
-ROWS = 60_000
+ROWS = 30_000
 
 
 def start_with(table: pa.Table, free_mib: int) -> Client:
@@ -38,10 +38,10 @@ def test_a_table_of_several_times_the_room_is_exported_and_downloaded() -> None:
     draw = random.Random(1)
     # No general compression finds that these repeat, since each batch has few of them.
     values = pa.array([draw.randbytes(400) for _ in range(200)])
-    names = [f"note{number}" for number in range(16)]
+    names = [f"note{number}" for number in range(8)]
     notes = {name: values.take([draw.randrange(len(values)) for _ in range(ROWS)]) for name in names}
     table = pa.table({"id": range(ROWS), **notes})
-    client = start_with(table, free_mib=48)
+    client = start_with(table, free_mib=16)
 
     client.run("export", 1, "--to", SCRATCH / "exported", "--with", ",".join(names))
     client.run("result", 1, "--out", SCRATCH / "downloaded", "--with", ",".join(names[:4]))

@@ -50,7 +50,7 @@ pub struct ManifestPart {
     /// A series of blobs with the string ids of the vertices that its rows name. Without it, those are sought in all parts' `ids`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub names: Option<Blob>,
-    /// In the place of `with`, if the chunks are too many to list.
+    /// The same chunks for several columns, which nodes can then make together. `with` is empty if they are too many to list.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub with_series: Option<WithSeries>,
 }

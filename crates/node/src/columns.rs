@@ -311,9 +311,9 @@ impl ShardColumns<'_> {
 
     pub async fn piece(&self, piece: Piece) -> Result<Bytes, Fault> {
         if let (Series::Body, number) = piece.place()
-            && let Some((chunk, column)) = Piece::reshaped_at(number)
+            && let Some(place) = Piece::reshaped_at(number)
         {
-            return self.node.reshaping.chunk(self.snapshot.id, self.route.shard, column, chunk).await;
+            return self.node.reshaping.chunk(self.snapshot.id, self.route.shard, place, &[]).await;
         }
         if is_merged(self.snapshot, piece) {
             return Box::pin(self.merged_piece(piece)).await;

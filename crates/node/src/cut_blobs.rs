@@ -14,7 +14,6 @@ use tokio::sync::Semaphore;
 use crate::cache::Key;
 use crate::columns::{decode_piece, numbers_of};
 use crate::context::Context;
-use crate::reshape::Derived;
 
 /// Each takes a thread, and a shard's ids in memory that nobody has promised it.
 static TURNS: Semaphore = Semaphore::const_new(2);
@@ -37,7 +36,7 @@ pub async fn names(node: &Arc<Context>, series: NamesSeries, number: usize) -> R
         _ => ErrorKind::Unavailable.because(fault),
     };
     let make = async {
-        let names = node.reshaping.gather(snapshot, Derived::Names(part.object), part.shard).await;
+        let names = node.reshaping.names(snapshot, part.object, part.shard).await;
         let (names, context) = (names.map_err(as_error)?, node.clone());
         let encode = async move {
             let (mut keys, mut ids) = (Vec::new(), Vec::new());

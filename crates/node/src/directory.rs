@@ -19,7 +19,7 @@ use crate::allowance::Allowance;
 use crate::columns::ShardColumns;
 use crate::context::Context;
 use crate::holders::{self, HEAD_START, ask_holders};
-use crate::reshape::{Derived, Gathered, unknown_vertex};
+use crate::reshape::{Gathered, unknown_vertex};
 
 /// Asks for the string ids of the keys in the bulk, which ascend. For each shard, the answer's bulk has the keys that
 /// are in it and then their ids.
@@ -70,12 +70,7 @@ impl<'a> Namer<'a> {
     ) -> Result<Self, Fault> {
         let mut gathered = Vec::new();
         for output in outputs {
-            match shard
-                .node
-                .reshaping
-                .gather(shard.snapshot.id, Derived::Names(output), shard.route.shard)
-                .await
-            {
+            match shard.node.reshaping.names(shard.snapshot.id, output, shard.route.shard).await {
                 // Asking takes far longer, but no disk.
                 Err(Fault::NoRoom(_)) => return Ok(Self::of_few(shard, directory)),
                 names => gathered.push(names?),

@@ -213,12 +213,15 @@ impl Node {
         if let Some((series, number)) = NamesSeries::of_blob(name) {
             return cut_blobs::names(&self.0, series, number).await.map(Some);
         }
-        let BlobId { object, shard, piece } = blob_named(name)?;
+        let (BlobId { object, shard, piece }, beside) = match ChunkSeries::of_blob(name) {
+            Some((series, chunk)) => (chunk, series.columns),
+            None => (blob_named(name)?, Vec::new()),
+        };
         let snapshot = RunId(object.run);
-        let Some((chunk, column)) = Piece::reshaped_at(piece).filter(|_| object == snapshot.body()) else {
+        let Some(place) = Piece::reshaped_at(piece).filter(|_| object == snapshot.body()) else {
             return Ok(None);
         };
-        match self.0.reshaping.chunk(snapshot, shard, column, chunk).await {
+        match self.0.reshaping.chunk(snapshot, shard, place, &beside).await {
             Ok(bytes) => Ok(Some((bytes.clone(), checksum(&bytes)))),
             Err(fault @ Fault::Input(_)) => Err(ErrorKind::Refused.because(fault)),
             Err(fault) => Err(ErrorKind::Unavailable.because(fault)),
@@ -276,7 +279,5 @@ impl Blobs for Node {
 }
 
 fn blob_named(name: &str) -> phantom_api::Result<BlobId> {
-    parse_blob_name(name)
-        .or_else(|| ChunkSeries::chunk_named(name))
-        .ok_or_else(|| ErrorKind::NotFound.because("there is no such blob"))
+    parse_blob_name(name).ok_or_else(|| ErrorKind::NotFound.because("there is no such blob"))
 }

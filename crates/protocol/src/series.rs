@@ -48,17 +48,18 @@ impl ChunkSeries {
         format!("chunks-{}-{}-{}-", self.snapshot.0, self.shard, columns.join("_"))
     }
 
-    /// The chunk that the blob with this `name` is.
-    pub fn chunk_named(name: &str) -> Option<BlobId> {
+    /// The series of the blob with this `name`, and the chunk that it is.
+    pub fn of_blob(name: &str) -> Option<(Self, BlobId)> {
         let ["chunks", snapshot, shard, columns, number] = *name.split('-').collect::<Vec<_>>() else {
             return None;
         };
-        let columns = Vec::from_iter(columns.split('_'));
+        let columns = columns.split('_').map(|column| column.parse().ok()).collect::<Option<Vec<usize>>>()?;
         let number: usize = number.parse().ok()?;
         // A larger number would run over into the next column, for which the name has no signature.
         let chunk = Some(number / columns.len()).filter(|&chunk| chunk < MAX_SHARD_VERTICES as usize)?;
-        let piece = Piece::reshaped(chunk, columns[number % columns.len()].parse().ok()?);
-        Some(Snapshot::blob(RunId(snapshot.parse().ok()?), shard.parse().ok()?, piece))
+        let piece = Piece::reshaped(chunk, columns[number % columns.len()]);
+        let (snapshot, shard) = (RunId(snapshot.parse().ok()?), shard.parse().ok()?);
+        Some((Self { snapshot, shard, columns }, Snapshot::blob(snapshot, shard, piece)))
     }
 }
 
@@ -69,7 +70,7 @@ mod tests {
     #[test]
     fn a_series_has_the_chunks_of_its_own_columns_and_no_others() {
         let series = ChunkSeries { snapshot: RunId(7), shard: 3, columns: vec![40, 2] }.name();
-        let chunk = |number: u64| ChunkSeries::chunk_named(&format!("{series}{number}"));
+        let chunk = |number: u64| ChunkSeries::of_blob(&format!("{series}{number}")).map(|(_, chunk)| chunk);
         for (number, (of_column, column)) in (0..).zip([(0, 40), (0, 2), (1, 40), (1, 2)]) {
             assert_eq!(chunk(number), Some(Snapshot::blob(RunId(7), 3, Piece::reshaped(of_column, column))));
         }

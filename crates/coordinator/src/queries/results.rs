@@ -144,6 +144,7 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     let listed = if can_list_chunks(&snapshot, &properties)? { &properties[..] } else { &[] };
+    let has_several = properties.len() > 1 && !snapshot.chunks.is_empty();
     let holders = |object| view.replication.holders(object).unwrap_or_default();
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
@@ -188,7 +189,7 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
             keys: id_piece(Piece::KEYS),
             ids: snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]),
             with: listed.iter().map(chunks).collect(),
-            with_series: (listed.len() < properties.len()).then(series),
+            with_series: (listed.len() < properties.len() || has_several).then(series),
             names: None,
         }
     };

@@ -12,7 +12,7 @@ use phantom_runtime::memory::with_room;
 use super::grid::Grid;
 use super::mismatch;
 use super::room::{self, Kept, Lane};
-use super::shelf::Stage;
+use super::shelf::{Item, Stage};
 use crate::context::Context;
 
 /// How many bytes of rows are sorted at once: one part in so many of the node's slack, within these bounds.
@@ -98,15 +98,17 @@ pub struct Sorter<'a> {
 }
 
 impl<'a> Sorter<'a> {
-    pub fn new(node: &'a Context, lane: Arc<Lane>, destinations: usize, stage: Stage) -> Self {
+    /// It makes an `item`. So many are at work `together` in one task, and share a few times the memory of one.
+    pub fn new(node: &'a Context, item: Item, destinations: usize, together: usize) -> Self {
+        let stage = item.stage;
         let grid = if let Stage::Scattered(grid) = stage { grid } else { None };
         let sorted_at_once = Shares::of(node.config.memory).slack / SORTED_ONE_IN;
         Self {
             node,
-            lane,
+            lane: node.reshaping.shelf.lane(item),
             grid,
             pieces: if let Stage::Partly(pieces) = stage { pieces } else { u8::MAX },
-            sorted_at_once: sorted_at_once.clamp(LEAST_SORTED, MOST_SORTED) as usize,
+            sorted_at_once: sorted_at_once.clamp(LEAST_SORTED, MOST_SORTED) as usize / together.div_ceil(4),
             unsorted: Vec::new(),
             unsorted_bytes: 0,
             destinations: Vec::new(),

@@ -15,7 +15,7 @@ use super::batch::{Batch, KEPT_AT_ONCE, Lists, Reader};
 use super::grid::Grid;
 use super::repeats::Repeats;
 use super::shelf::{self, Item, Making, Stage};
-use super::{Derived, mismatch, pull};
+use super::{Band, Derived, mismatch, pull};
 use crate::context::Context;
 
 /// All that comes to one shard, as one list. A column's has a batch for each chunk.
@@ -24,6 +24,7 @@ pub async fn gathered(
     snapshot: RunId,
     derived: Derived,
     shard: u32,
+    band: &Band,
 ) -> Result<Making, Fault> {
     let wanted = Item { snapshot, derived, stage: Stage::Gathered, number: shard };
     if let Some(making) = node.reshaping.shelf.find(wanted) {
@@ -31,12 +32,12 @@ pub async fn gathered(
     }
     // It must begin even if whoever asks gives up before the leader has answered.
     let sources = node.reshaping.whereabouts.sources(derived.home(snapshot));
-    let node = node.clone();
-    let begun = tokio::spawn(async move { begin(&node, wanted, sources.await?) });
+    let (node, band) = (node.clone(), band.clone());
+    let begun = tokio::spawn(async move { begin(&node, wanted, band, sources.await?) });
     begun.await.map_err(|error| Fault::Network(None, error.to_string()))?
 }
 
-fn begin(node: &Arc<Context>, wanted: Item, sources: Arc<Sources>) -> Result<Making, Fault> {
+fn begin(node: &Arc<Context>, wanted: Item, band: Band, sources: Arc<Sources>) -> Result<Making, Fault> {
     let reshaping = &node.reshaping;
     let route = sources.routes.get(wanted.number as usize).ok_or_else(mismatch)?;
     let grid = Grid::of(&sources.snapshot, node.config.routing);
@@ -50,9 +51,10 @@ fn begin(node: &Arc<Context>, wanted: Item, sources: Arc<Sources>) -> Result<Mak
                 && other.sources[0] == route.sources[0]
                 && group_of(other) == group_of(route))
     };
-    let others = sources.routes.iter().filter(is_beside).map(|route| route.shard);
-    let make = |shards: &[u32]| {
-        let arrivals = pull::for_shards(node, wanted, sources.clone(), grid, shards);
+    let others = sources.routes.iter().filter(is_beside).map(|route| Item { number: route.shard, ..wanted });
+    let make = |items: &[Item]| {
+        let shards = &Vec::from_iter(items.iter().map(|item| item.number));
+        let arrivals = pull::for_shards(node, wanted, band, sources.clone(), grid, shards);
         let finish = |(position, &number): (usize, &u32)| {
             let (context, sources) = (node.clone(), sources.clone());
             let arrivals = arrivals.clone();

@@ -73,6 +73,16 @@ impl Derived {
     }
 }
 
+/// Some columns that one reader is about to want. Their sources may begin on them all.
+pub type Band = Arc<[usize]>;
+
+const COLUMNS_A_BAND: usize = 32;
+
+/// The band of the column at this `position` among those of a reader.
+fn band_of(columns: &[usize], position: usize) -> Band {
+    columns.chunks(COLUMNS_A_BAND).nth(position / COLUMNS_A_BAND).unwrap_or_default().into()
+}
+
 /// A node's part in the exchanges.
 pub struct Reshaping {
     pub shelf: Shelf,
@@ -141,11 +151,13 @@ impl Reshaping {
 
     /// Gathers some columns of a shard. It fails with [`Fault::NoRoom`] if they do not fit even alone.
     pub async fn prepare(&self, snapshot: RunId, shard: u32, columns: &[usize]) -> Result<Prepared, Fault> {
-        let gather =
-            async |&column: &usize| match self.try_once(snapshot, Derived::Column(column), shard).await {
+        let gather = |position: usize, is_frugal: bool| async move {
+            let band = if is_frugal { Band::default() } else { band_of(columns, position) };
+            match self.try_once(snapshot, Derived::Column(columns[position]), shard, &band).await {
                 Err(Fault::Input(reason)) => Ok(Err(reason)),
                 outcome => outcome.map(Ok),
-            };
+            }
+        };
         let mut turn = None;
         let mut pauses = PAUSES.into_iter();
         loop {
@@ -156,8 +168,10 @@ impl Reshaping {
                 while prepared.columns.len() < columns.len() {
                     let is_frugal = turn.is_some() || self.shelf.is_crowded();
                     let at_once = if is_frugal { 1 } else { pull::PULLED_AT_ONCE };
-                    let next = columns[prepared.columns.len()..].iter().take(at_once);
-                    prepared.columns.extend(try_join_all(next.map(&gather)).await?);
+                    let next = (prepared.columns.len()..columns.len()).take(at_once);
+                    prepared
+                        .columns
+                        .extend(try_join_all(next.map(|position| gather(position, is_frugal))).await?);
                 }
                 Ok(prepared)
             };
@@ -171,35 +185,53 @@ impl Reshaping {
         }
     }
 
-    /// Gathers one thing for a shard, and fails as [`prepare`](Self::prepare) does.
-    pub async fn gather(&self, snapshot: RunId, derived: Derived, shard: u32) -> Result<Gathered, Fault> {
-        for pause in PAUSES {
-            match self.try_once(snapshot, derived, shard).await {
-                Err(Fault::NoRoom(_)) => sleep(pause).await,
-                outcome => return outcome,
-            }
-        }
-        self.try_once(snapshot, derived, shard).await
+    /// Gathers the [names](Derived::Names) of one shard's part of an output, and fails as [`prepare`](Self::prepare) does.
+    pub async fn names(&self, snapshot: RunId, output: Object, shard: u32) -> Result<Gathered, Fault> {
+        self.gather(snapshot, Derived::Names(output), shard, Band::default()).await
     }
 
-    async fn try_once(&self, snapshot: RunId, derived: Derived, shard: u32) -> Result<Gathered, Fault> {
-        let making = gather::gathered(&self.node(), snapshot, derived, shard).await?;
-        Ok(Gathered { lists: making.clone().await?, _pin: making })
-    }
-
-    /// One chunk of one shard of a column, encoded. A [`Fault::Input`] says that there is no point in asking again.
+    /// One chunk of one shard of a `column`, encoded. Its reader may be about to want some others `beside` it. A [`Fault::Input`] says
+    /// that there is no point in asking again.
     pub async fn chunk(
         &self,
         snapshot: RunId,
         shard: u32,
-        column: usize,
-        chunk: usize,
+        (chunk, column): (usize, usize),
+        beside: &[usize],
     ) -> Result<Bytes, Fault> {
-        let gathered =
-            self.gather(snapshot, Derived::Column(column), shard).await.map_err(final_if_no_room)?;
+        let band = beside.iter().position(|&other| other == column).map(|at| band_of(beside, at));
+        let gathered = self.gather(snapshot, Derived::Column(column), shard, band.unwrap_or_default()).await;
+        let gathered = gathered.map_err(final_if_no_room)?;
         let batch = gathered.lists[0].get(chunk..=chunk);
         let batch = batch.ok_or_else(|| Fault::Unreadable("there is no such chunk".into()))?;
         room::unpack(room::read(&self.node(), batch).await?.remove(0))
+    }
+
+    async fn gather(
+        &self,
+        snapshot: RunId,
+        derived: Derived,
+        shard: u32,
+        band: Band,
+    ) -> Result<Gathered, Fault> {
+        for pause in PAUSES {
+            match self.try_once(snapshot, derived, shard, &band).await {
+                Err(Fault::NoRoom(_)) => sleep(pause).await,
+                outcome => return outcome,
+            }
+        }
+        self.try_once(snapshot, derived, shard, &band).await
+    }
+
+    async fn try_once(
+        &self,
+        snapshot: RunId,
+        derived: Derived,
+        shard: u32,
+        band: &Band,
+    ) -> Result<Gathered, Fault> {
+        let making = gather::gathered(&self.node(), snapshot, derived, shard, band).await?;
+        Ok(Gathered { lists: making.clone().await?, _pin: making })
     }
 
     fn node(&self) -> Arc<Context> {

@@ -17,7 +17,7 @@ use phantom_storage::Object;
 
 use super::batch::{KEPT_AT_ONCE, Lists, Reader, Sorter, numbers_in};
 use super::shelf::Item;
-use super::{Derived, gather, mismatch, scatter};
+use super::{Band, Derived, gather, mismatch};
 use crate::allowance::Allowance;
 use crate::columns::decode_piece;
 use crate::context::Context;
@@ -89,8 +89,9 @@ pub async fn questions_and_ids(
     range: Item,
     output: Object,
 ) -> Result<[Arc<Lists>; 2], Fault> {
-    let gathered =
-        async |derived| gather::gathered(&node, range.snapshot, derived, range.number).await?.await;
+    let gathered = async |derived| {
+        gather::gathered(&node, range.snapshot, derived, range.number, &Band::default()).await?.await
+    };
     let questions = gathered(Derived::Questions(output)).await?;
     let ids = if questions[0].is_empty() { questions.clone() } else { gathered(Derived::Ids).await? };
     Ok([questions, ids])
@@ -104,7 +105,7 @@ pub async fn answer(
 ) -> Result<Lists, Fault> {
     let node = &*node;
     let sources = node.reshaping.whereabouts.sources(range.derived.home(range.snapshot)).await?;
-    let mut sorter = scatter::sorter(node, range, &sources.snapshot);
+    let mut sorter = Sorter::new(node, range, sources.routes.len(), 1);
     let mut rows = RowsOfKeys::new(&sources.snapshot, range.number);
     let mut reader = Reader::new(node, &questions[0]);
     while let Some([_, keys]) = reader.next_of().await? {

@@ -22,7 +22,7 @@ use super::grid::Grid;
 use super::room::Lane;
 use super::shelf::{self, Item, Making, Stage};
 use super::supply::{Pull, Pulled};
-use super::{Derived, mismatch};
+use super::{Band, Derived, mismatch};
 use crate::context::Context;
 use crate::holders::{self, HEAD_START, ask_holders};
 
@@ -90,6 +90,7 @@ impl Asking {
 /// One pull, for the sake of a `wanted` item.
 struct Plan {
     wanted: Item,
+    band: Band,
     /// The stage of the items that are asked for.
     stage: Stage,
     /// Their numbers in order, in runs that go to the same holders, each with the shard of which those are the holders.
@@ -103,6 +104,7 @@ struct Plan {
 pub fn for_shards(
     node: &Arc<Context>,
     wanted: Item,
+    band: Band,
     sources: Arc<Sources>,
     grid: Option<Grid>,
     shards: &[u32],
@@ -111,7 +113,7 @@ pub fn for_shards(
     let plan = match grid {
         None => {
             let suppliers = runs_of_sources(&sources, wanted.derived, 0..sources.routes.len() as u32);
-            Plan { wanted, stage: Stage::Scattered(None), suppliers, lists: shards.to_vec(), own }
+            Plan { wanted, band, stage: Stage::Scattered(None), suppliers, lists: shards.to_vec(), own }
         }
         Some(grid) => {
             let to = grid.group_of(own);
@@ -120,7 +122,7 @@ pub fn for_shards(
             let suppliers =
                 (0..grid.groups()).filter(has_source).map(|from| (grid.relay(from, to), vec![from]));
             let lists = shards.iter().map(|shard| shard - grid.shards_of(to).start).collect();
-            Plan { wanted, stage: Stage::Relayed(grid, to), suppliers: suppliers.collect(), lists, own }
+            Plan { wanted, band, stage: Stage::Relayed(grid, to), suppliers: suppliers.collect(), lists, own }
         }
     };
     plan.begin(node, sources)
@@ -130,6 +132,7 @@ pub fn for_shards(
 pub fn for_relay(
     node: &Arc<Context>,
     wanted: Item,
+    band: Band,
     grid: Grid,
     to: u32,
 ) -> impl Future<Output = Result<Arc<Lists>, Fault>> + use<> {
@@ -138,7 +141,8 @@ pub fn for_relay(
         let sources = node.reshaping.whereabouts.sources(wanted.derived.home(wanted.snapshot)).await?;
         let suppliers = runs_of_sources(&sources, wanted.derived, grid.shards_of(wanted.number));
         let own = grid.relay(wanted.number, to);
-        let plan = Plan { wanted, stage: Stage::Scattered(Some(grid)), suppliers, lists: vec![to], own };
+        let plan =
+            Plan { wanted, band, stage: Stage::Scattered(Some(grid)), suppliers, lists: vec![to], own };
         plan.begin(&node, sources).await
     }
 }
@@ -162,7 +166,7 @@ impl Plan {
     }
 
     async fn pull(self, node: Arc<Context>, sources: Arc<Sources>) -> Result<Lists, Fault> {
-        let Self { wanted, stage, suppliers, lists, own } = self;
+        let Self { wanted, band, stage, suppliers, lists, own } = self;
         let Item { snapshot, derived, .. } = wanted;
         let on_the_way = (Shares::of(node.config.memory).slack / SLACK_ONE_IN).min(MOST_ON_THE_WAY);
         let share = on_the_way as usize / suppliers.len().clamp(1, MOST_ASKED);
@@ -174,6 +178,7 @@ impl Plan {
         let supply = |(shard, numbers): (u32, _)| {
             let pull = Pull {
                 snapshot,
+                band: band.clone(),
                 derived,
                 stage,
                 numbers,

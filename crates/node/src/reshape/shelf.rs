@@ -2,7 +2,7 @@
 //!
 //! Whoever holds a thing's [`Making`] has *pinned* it. The others go in the order of their last use, and are made again if they are wanted.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -26,12 +26,12 @@ use crate::context::Context;
 /// How long a thing is kept that nobody uses. The names of a result are seldom read twice.
 const LONGEST_IDLE: Duration = Duration::from_secs(12 * 3600);
 const LONGEST_IDLE_OF_RESULT: Duration = Duration::from_secs(300);
-/// The same while the shelf has more than one part in so many of its room.
+/// While the shelf has more than one part in so many of its room, a snapshot's things go once none has been used for so long.
 const BRIEF_IDLE: Duration = Duration::from_secs(5);
 const AT_LEISURE_ONE_IN: u64 = 3;
 /// Work is given up once nobody has asked for it for so long. A client that has lost patience asks again sooner.
 const LONGEST_UNWANTED: Duration = Duration::from_secs(60);
-/// For how long the shelf counts as crowded after something had to make way.
+/// For how long the shelf counts as crowded after something had to make way that had been used within as long.
 const CROWDED_FOR: Duration = Duration::from_secs(60);
 
 /// One thing on the shelf.
@@ -90,21 +90,19 @@ impl Shelf {
         self.products.lock().get_mut(&wanted).and_then(Product::unless_set_back)
     }
 
-    /// If that is lacking, `make` gives a product for each of the `numbers` that is lacking. The wanted one is among them.
+    /// If that is lacking, `make` gives a product for each of some `items` that is lacking. The wanted one is among them, and all count as used.
     pub fn find_or_make(
         &self,
         wanted: Item,
-        numbers: impl IntoIterator<Item = u32>,
-        make: impl FnOnce(&[u32]) -> Vec<Product>,
+        items: impl IntoIterator<Item = Item>,
+        make: impl FnOnce(&[Item]) -> Vec<Product>,
     ) -> Making {
         let mut products = self.products.lock();
-        let mut find =
-            |number| products.get_mut(&Item { number, ..wanted }).and_then(Product::unless_set_back);
-        if let Some(making) = find(wanted.number) {
-            return making;
+        let is_lacking = |item: &Item| products.get_mut(item).and_then(Product::unless_set_back).is_none();
+        let lacking = Vec::from_iter(items.into_iter().filter(is_lacking));
+        if lacking.contains(&wanted) {
+            products.extend(lacking.iter().copied().zip(make(&lacking)));
         }
-        let lacking = Vec::from_iter(numbers.into_iter().filter(|&number| find(number).is_none()));
-        products.extend(lacking.iter().map(|&number| Item { number, ..wanted }).zip(make(&lacking)));
         products[&wanted].outcome.clone()
     }
 
@@ -124,16 +122,30 @@ impl Shelf {
         if is_room() {
             return true;
         }
-        *self.crowded_at.lock() = Some(Instant::now());
-        self.drop_until(is_room, |_, lists| lists.iter().flatten().any(|batch| is_in_the_way(&batch.kept)))
+        let crowd = || *self.crowded_at.lock() = Some(Instant::now());
+        let may_go = |_, used_at: Instant, lists: &Lists| {
+            let goes = lists.iter().flatten().any(|batch| is_in_the_way(&batch.kept));
+            if goes && used_at.elapsed() < CROWDED_FOR {
+                crowd();
+            }
+            goes
+        };
+        let is_room = self.drop_until(is_room, may_go);
+        if !is_room {
+            crowd();
+        }
+        is_room
     }
 
     /// Drops what is in memory and not pinned, because the node is short of it.
     pub fn shed(&self) {
-        self.drop_until(|| false, |_, lists| lists.iter().flatten().any(|batch| batch.kept.is_in_memory()));
+        self.drop_until(
+            || false,
+            |_, _, lists| lists.iter().flatten().any(|batch| batch.kept.is_in_memory()),
+        );
     }
 
-    fn drop_until(&self, is_room: impl Fn() -> bool, may_go: impl Fn(Instant, &Lists) -> bool) -> bool {
+    fn drop_until(&self, is_room: impl Fn() -> bool, may_go: impl Fn(Item, Instant, &Lists) -> bool) -> bool {
         let mut products = self.products.lock();
         let unpinned = products.iter().filter(|(_, product)| !product.is_pinned());
         let mut by_age = Vec::from_iter(unpinned.map(|(&item, product)| (product.used_at, item)));
@@ -142,7 +154,7 @@ impl Shelf {
             if is_room() {
                 return true;
             }
-            if matches!(products[&item].made(), Some(Ok(lists)) if may_go(used_at, &lists)) {
+            if matches!(products[&item].made(), Some(Ok(lists)) if may_go(item, used_at, &lists)) {
                 products.remove(&item);
             }
         }
@@ -152,10 +164,12 @@ impl Shelf {
     /// Takes a new measure of the disk, and drops what is idle or in the way of other files.
     pub fn tidy(&self, free_bytes: Option<u64>) {
         free_bytes.inspect(|&bytes| self.room.note_free_bytes(bytes));
+        let mut in_use = BTreeSet::new();
         self.products.lock().retain(|item, product| {
             if product.is_pinned() {
                 product.used_at = Instant::now();
             }
+            in_use.extend((product.used_at.elapsed() < BRIEF_IDLE).then_some(item.snapshot));
             let longest = match item.derived {
                 _ if product.made().is_none() => LONGEST_UNWANTED,
                 Derived::Column(_) | Derived::Ids => LONGEST_IDLE,
@@ -165,7 +179,7 @@ impl Shelf {
         });
         let is_at_leisure = || self.room.on_disk() <= self.room.most_on_disk() / AT_LEISURE_ONE_IN;
         if !is_at_leisure() {
-            self.drop_until(is_at_leisure, |used_at, _| used_at.elapsed() >= BRIEF_IDLE);
+            self.drop_until(is_at_leisure, |item, _, _| !in_use.contains(&item.snapshot));
             self.make_way(|| self.room.has_disk_for(0), |kept| !kept.is_in_memory());
         }
     }

@@ -1,6 +1,5 @@
 //! A holder's part in an exchange: it has a source's rows sorted, or those of a group relayed, and hands them out.
 
-use std::future::ready;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 use super::batch::{Batch, Lists, Reader, Sorter, numbers_in, pieces_of};
 use super::grid::Grid;
 use super::shelf::{self, Item, Making, Product, Stage};
-use super::{Derived, mismatch, names, pull, room, scatter};
+use super::{Band, Derived, mismatch, names, pull, room, scatter};
 use crate::context::Context;
 
 /// Asks for some lists of some [items](Item): item by item, and in the order of the lists. The answer's bulk has their batches, packed.
@@ -21,6 +20,7 @@ use crate::context::Context;
 pub struct Pull {
     pub snapshot: RunId,
     pub derived: Derived,
+    pub band: Band,
     pub stage: Stage,
     pub numbers: Vec<u32>,
     pub lists: Vec<u32>,
@@ -78,12 +78,13 @@ impl Pull {
         let is_crowded = shelf.is_crowded();
         // On a crowded shelf a later item would push out the one that is being read, and so would rows that are not wanted yet.
         let at_once = if is_crowded { 1 } else { usize::MAX };
+        let band = &if is_crowded { Band::default() } else { self.band.clone() };
         let begin = |&number| {
             let whole = Item { snapshot, derived, stage, number };
             let part = Item { stage: Stage::Partly(pieces_of(&self.lists)), ..whole };
             match is_crowded && stage == Stage::Scattered(None) {
-                true => shelf.find(whole).unwrap_or_else(|| supply(node, part)),
-                false => supply(node, whole),
+                true => shelf.find(whole).unwrap_or_else(|| supply(node, part, band)),
+                false => supply(node, whole, band),
             }
         };
         let makings = Vec::from_iter(self.numbers.iter().take(at_once).map(begin));
@@ -118,22 +119,28 @@ impl Pull {
     }
 }
 
-fn supply(node: &Arc<Context>, item: Item) -> Making {
-    let turns = &node.reshaping.scatter_turns;
-    let context = node.clone();
-    let make = |_: &[u32]| match (item.stage, item.derived) {
-        (Stage::Relayed(grid, to), _) => begin_relay(node, item, grid, to),
-        (_, Derived::Names(output)) => {
-            let input = names::questions_and_ids(node.clone(), item, output);
-            shelf::make(node, turns, input, move |input| names::answer(context, item, input))
+fn supply(node: &Arc<Context>, item: Item, band: &Band) -> Making {
+    let shelf = &node.reshaping.shelf;
+    match (item.stage, item.derived) {
+        (Stage::Relayed(grid, to), _) => {
+            shelf.find_or_make(item, [item], |_| vec![begin_relay(node, item, band, grid, to)])
         }
-        _ => shelf::make(node, turns, ready(Ok(())), move |()| scatter::scatter(context, item)),
-    };
-    node.reshaping.shelf.find_or_make(item, [item.number], |numbers| vec![make(numbers)])
+        (_, Derived::Names(output)) => shelf.find_or_make(item, [item], |_| {
+            let input = names::questions_and_ids(node.clone(), item, output);
+            let context = node.clone();
+            let work = move |input| names::answer(context, item, input);
+            vec![shelf::make(node, &node.reshaping.scatter_turns, input, work)]
+        }),
+        _ => {
+            let others = band.iter().map(|&column| Item { derived: Derived::Column(column), ..item });
+            let items = std::iter::once(item).chain(others.filter(|&other| other != item));
+            shelf.find_or_make(item, items, |items| scatter::begin(node, items))
+        }
+    }
 }
 
-fn begin_relay(node: &Arc<Context>, item: Item, grid: Grid, to: u32) -> Product {
-    let arrivals = pull::for_relay(node, item, grid, to);
+fn begin_relay(node: &Arc<Context>, item: Item, band: &Band, grid: Grid, to: u32) -> Product {
+    let arrivals = pull::for_relay(node, item, band.clone(), grid, to);
     let context = node.clone();
     let work = move |arrivals| relay(context, item, grid, to, arrivals);
     shelf::make(node, &node.reshaping.gather_turns, arrivals, work)
@@ -147,7 +154,7 @@ async fn relay(
     arrivals: Arc<Lists>,
 ) -> Result<Lists, Fault> {
     let shards = grid.shards_of(to);
-    let mut sorter = Sorter::new(&node, node.reshaping.shelf.lane(item), shards.len(), item.stage);
+    let mut sorter = Sorter::new(&node, item, shards.len(), 1);
     let mut reader = Reader::new(&node, &arrivals[0]);
     while let Some(columns) = reader.next().await? {
         let (destinations, columns) = columns.split_first().ok_or_else(mismatch)?;

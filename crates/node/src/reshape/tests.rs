@@ -47,8 +47,8 @@ async fn shelve(
         }
         Ok(vec![kept])
     };
-    let make = |_: &[u32]| vec![shelf::make(node, &node.reshaping.gather_turns, ready(Ok(())), work)];
-    let making = node.reshaping.shelf.find_or_make(item, [item.number], make);
+    let make = |_: &[Item]| vec![shelf::make(node, &node.reshaping.gather_turns, ready(Ok(())), work)];
+    let making = node.reshaping.shelf.find_or_make(item, [item], make);
     sleep(Duration::from_millis(1)).await;
     making.clone().await.map(|_| making)
 }
@@ -116,7 +116,7 @@ async fn a_column_of_few_values_takes_little_of_a_small_disk() {
 async fn work_goes_on_for_as_long_as_somebody_waits_for_it_and_a_minute_more() {
     let node = node_with(0, Workers::inline()).await;
     let shelf = &node.reshaping.shelf;
-    let make = |_: &[u32]| vec![shelf::make(&node, &node.reshaping.gather_turns, pending(), |()| pending())];
+    let make = |_: &[Item]| vec![shelf::make(&node, &node.reshaping.gather_turns, pending(), |()| pending())];
     let is_kept_for = async |seconds| {
         for _ in 0..seconds {
             sleep(Duration::from_secs(1)).await;
@@ -124,7 +124,7 @@ async fn work_goes_on_for_as_long_as_somebody_waits_for_it_and_a_minute_more() {
         }
         shelf.find(item(0)).is_some()
     };
-    let making = shelf.find_or_make(item(0), [0], make);
+    let making = shelf.find_or_make(item(0), [item(0)], make);
     assert!(is_kept_for(600).await);
     drop(making);
     assert!(is_kept_for(30).await);
@@ -165,6 +165,7 @@ async fn a_pull_that_changes_between_holders_with_other_batches_gets_every_row_o
     let (snapshot, derived) = (RunId(1), Derived::Column(0));
     let mut pull = Pull {
         snapshot,
+        band: Band::default(),
         derived,
         stage,
         numbers: vec![0, 1, 2],
