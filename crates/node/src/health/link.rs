@@ -31,8 +31,8 @@ const HANDSHAKE_POLL: Duration = Duration::from_millis(2);
 const FIRST_CALL: usize = 128 << 10;
 const LARGEST_CALL: usize = 512 << 10;
 const CALLS_AT_ONCE: usize = 4;
-/// If no padding has arrived whole, a partner must answer a bare call within this time. Otherwise the node is cut off from its
-/// partners, or they are all behind, and its traffic says nothing of its speed.
+/// If the link has carried less than a first call, a partner must answer a bare call within this time. Otherwise the node is cut off
+/// from its partners, or they are all behind, and its traffic says nothing of its speed.
 const LONGEST_ANSWER: Duration = Duration::from_millis(1200);
 
 static ZEROS: [u8; 64 << 10] = [0; 64 << 10];
@@ -134,7 +134,7 @@ impl<'a> Transfer<'a> {
         let runnable = workers.runnable_time().zip(runnable_before);
         let runnable = runnable.map_or(Duration::ZERO, |(after, before)| after.saturating_sub(before));
         let at_most = at_least.max(self.rate_over(flowing_since.elapsed().saturating_sub(runnable)));
-        if self.delivered.load(Relaxed) == 0 {
+        if self.carried() < FIRST_CALL as u64 {
             answer.as_mut().await;
             answer.take_output()?.ok()??.ok()?;
         }
