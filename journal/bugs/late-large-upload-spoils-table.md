@@ -15,3 +15,6 @@
 **Cost.** Four more requests.
 
 **Attempt to break it.** None yet.
+
+**Why no fix is left where uploads cannot be aborted.** A write that has been sent can then be neither stopped nor seen. An export's parts are safe even so from being overwritten, since no later table has their names. But a late part can join that table, and `_SUCCESS` and `result.parquet` must keep their names.
+Waiting bounds nothing, and refusing such servers would stop every export there.

@@ -18,3 +18,6 @@ refusing it altogether would stop every replacement there.
 **Cost.** On such a server, up to a minute after a publisher was killed between two particular requests.
 
 **Attempt to break it.** An independent test of the clients replaced tables on SeaweedFS in about 160 rounds, with late, lost and failed calls. Only copies that the server itself spoilt went unnoticed.
+
+**Why no fix is left.** Readers need the marker to be absent while files are exchanged, so it must be removed, and it must come back under the same name. A server that ignores conditions and keeps no versions takes a removal by that name alone.
+Once that request has been sent, no other can change what it does, and none shows whether it is still on its way. So a successor can only wait, and any wait can be outlasted. What remains is a missing marker or file, and never a marker beside a wrong table's parts.

@@ -23,5 +23,6 @@ The copies of a table that is set aside were at first spared, since they are nam
 
 **Attempt to break it.** None yet.
 
-**Still open.** In a bucket without versions, an export that replaces a table creates `_SUCCESS` twice, first as a tombstone. None of the options above is safe.
+**Still open.** In a bucket without versions, an export that replaces a table creates `_SUCCESS` twice, first as a tombstone. No fix keeps both an empty marker and a true one. A removal that may come late must name something that a later marker lacks. S3 offers a version, which this bucket has not, or a tag, which all empty objects share.
+So the name must first hold other bytes, and writing those is a second creation.
 `test_a_replacement_creates_its_marker_once` in `python/tests/test_known_files.py` is expected to fail.

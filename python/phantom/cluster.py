@@ -206,8 +206,9 @@ class Cluster:
     ) -> dict[str, Any]:
         """Lets `user` run jobs on the snapshots whose names match a glob, now or later.
 
-        It does not open the columns in `except_`. Each must be in some matching snapshot, unless you
-        `allow_unknown_columns`. Anyone but the operator grants only what they loaded.
+        It does not open the columns in `except_`, nor then any that its snapshots do not have yet. Each must
+        be in some matching snapshot, unless you `allow_unknown_columns`. Anyone but the operator grants
+        only what they loaded.
         """
         columns = column_list(except_)
         if isinstance(except_, str) and "," in except_:

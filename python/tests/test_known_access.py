@@ -37,7 +37,6 @@ def stored_bytes(user: phantom.Cluster) -> int:
     return int(user.quotas()[0]["used"]["stored_bytes"])
 
 
-@known_issue("renamed-column-opens")
 def test_a_closed_column_stays_closed_under_another_name(
     cluster: phantom.Cluster, user: phantom.Cluster, name: str
 ) -> None:
@@ -48,7 +47,6 @@ def test_a_closed_column_stays_closed_under_another_name(
         assert "salary_eur" not in user.graph(f"{name}-2").vertex(1)["properties"]
 
 
-@known_issue("hard-link-opens-closed-column")
 def test_a_closed_column_is_not_read_through_a_hard_link(
     cluster: phantom.Cluster, user: phantom.Cluster, name: str, root: Path, tmp_path: Path
 ) -> None:
@@ -62,7 +60,6 @@ def test_a_closed_column_is_not_read_through_a_hard_link(
         assert 987 not in own.edges_at([1])["wage"].to_pylist()
 
 
-@known_issue("closed-column-forbids-keyword")
 @pytest.mark.parametrize("closed", ["day", "end"])
 def test_closing_a_column_forbids_no_word_of_sql(
     cluster: phantom.Cluster, user: phantom.Cluster, name: str, closed: str
@@ -75,7 +72,6 @@ def test_closing_a_column_forbids_no_word_of_sql(
         assert column(user.graph(name).cc(where=is_recent)) == [1]
 
 
-@known_issue("rerun-succeeds-though-job-is-refused")
 def test_a_rerun_that_is_refused_at_once_exits_with_a_failure(
     cluster: phantom.LocalCluster, user: phantom.Cluster, name: str
 ) -> None:

@@ -60,7 +60,6 @@ def spoil_copies(monkeypatch: pytest.MonkeyPatch, spoil: Callable[[bytes], bytes
         monkeypatch.setattr(S3Backend, method, spoiling(getattr(S3Backend, method)))
 
 
-@known_issue("lost-reply-fails-upload")
 def test_a_large_download_outlasts_the_loss_of_its_last_reply(
     s3: Any, graph: phantom.Graph, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -89,7 +88,6 @@ def test_a_large_download_outlasts_the_loss_of_its_last_reply(
     assert pq.read_table(io.BytesIO(objects(s3, "lost-reply")["result.parquet"])).num_rows == 1200
 
 
-@known_issue("large-copies-are-not-checked")
 def test_a_copy_that_is_spoilt_before_its_footer_is_not_published(
     s3: Any, graph: phantom.Graph, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -102,7 +100,6 @@ def test_a_copy_that_is_spoilt_before_its_footer_is_not_published(
         assert published.sort_by("id").equals(photos)
 
 
-@known_issue("large-copies-are-not-checked")
 def test_a_server_that_spoils_only_large_copies_costs_no_earlier_table(
     s3: Any, graph: phantom.Graph, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -141,7 +138,6 @@ def test_a_replacement_creates_its_marker_once(
     assert created.count("trigger/cc/_SUCCESS") == 1
 
 
-@known_issue("unmarked-export-renames-its-parts")
 def test_a_repeated_export_keeps_its_names_without_its_marker(s3: Any, graph: phantom.Graph) -> None:
     job = graph.cc()
     job.export("s3://graphs/unmarked")
@@ -151,7 +147,6 @@ def test_a_repeated_export_keeps_its_names_without_its_marker(s3: Any, graph: ph
     assert sorted(objects(s3, "unmarked/cc")) == names
 
 
-@known_issue("repeated-download-keeps-damaged-file")
 def test_a_damaged_download_without_a_checksum_is_not_kept(graph: phantom.Graph, tmp_path: Path) -> None:
     job = graph.cc()
     job.save(tmp_path)
@@ -165,6 +160,28 @@ def test_a_damaged_download_without_a_checksum_is_not_kept(graph: phantom.Graph,
         job.save(tmp_path)
         is_kept = path.read_bytes() == damaged
         assert not is_kept
+
+
+def test_an_export_does_not_publish_into_a_folder_that_was_taken_back(
+    s3: Any, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    put = S3Backend.put_object
+    taken_back = []
+
+    def take_back_while_staging(backend: Any, bucket: str, key: str, *arguments: Any, **options: Any) -> Any:
+        if key.startswith("root/team/t/cc/.staged-"):
+            taken_back.append(backend.delete_object(bucket, "root/team/.owner-ann"))
+        return put(backend, bucket, key, *arguments, **options)
+
+    with phantom.local(nodes=1, threads=1, memory="1GiB", export_root=["s3://graphs/root"]) as cluster:
+        cluster.load("g", {"src": [1], "dst": [2]})
+        cluster.grant("g", "ann")
+        job = phantom.connect(cluster.dir, token=cluster.issue_token("ann")).graph("g").cc()
+        monkeypatch.setattr(S3Backend, "put_object", take_back_while_staging)
+        with pytest.raises(phantom.PhantomError, match="is not yours"):
+            job.export("s3://graphs/root/team/t")
+    require(taken_back, "nothing was staged")
+    assert objects(s3, "root/team/t") == {}
 
 
 @known_issue("start-deletes-others-drafts")

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, bail};
 use futures::{StreamExt, TryStreamExt, stream};
-use phantom_api::{BatchId, ErrorKind, JobId, JobStatus, Mention};
+use phantom_api::{BatchId, ErrorKind, JobId, JobState, JobStatus, Mention};
 use phantom_client::Client;
 use serde_json::json;
 
@@ -135,7 +135,12 @@ impl Selection {
             )));
         }
         console.answer(&jobs, describe(&jobs));
-        Ok(())
+        // Only jobs that were refused count. Whether any other has failed yet depends on how long the reply took.
+        let refused = jobs.iter().filter(|job| job.state == JobState::Failed && job.started_at.is_none());
+        match refused.count() {
+            0 => Ok(()),
+            count => bail!("{count} of {} jobs were refused, and will give no result", jobs.len()),
+        }
     }
 
     /// The jobs that were named and those of the batch to which the command `applies`, and how many that has had removed.

@@ -70,6 +70,8 @@ pub async fn export(
                     delegates: delegates.clone(),
                     mount: MountTable::read().mount_of(&request.to),
                     key: key.clone(),
+                    owner: (request.user.clone().zip(request.root.clone()))
+                        .map(|(user, root)| (Owner { user, key: request.owner_key }, root)),
                     plan,
                 };
                 tokio::spawn(exporter.run(request, ticket));
@@ -104,6 +106,8 @@ struct Exporter {
     /// The mount or bucket of the destination.
     mount: String,
     key: ExportKey,
+    /// The user who exports, and the root in which they do.
+    owner: Option<(Owner, String)>,
     plan: Arc<ExportPlan>,
 }
 
@@ -124,9 +128,8 @@ impl Exporter {
 
     async fn write(&self, request: &ExportRequest) -> Result<()> {
         self.delegates.check_mount(&request.to, |task| self.here(task)).await;
-        if let (Some(user), Some(root)) = (&request.user, &request.root) {
-            self.claim(&Owner { user: user.clone(), key: request.owner_key }, root).await?;
-        }
+        self.claim(&Vec::from_iter(self.plan.tables.iter().map(|table| &table.folder)), Taking::IfFree)
+            .await?;
         let may_have_a_result = self.plan.tables.iter().any(|table| table.folder.shards > 0)
             || (request.check_only && self.plan.tables.len() > 1);
         let checked =
@@ -200,9 +203,12 @@ impl Exporter {
         let begin = |folder| async move { self.delegates.run(&Begin(folder), |task| self.here(task)).await };
         let begun = join_all(Vec::from_iter(folders.iter().map(|&folder| begin(folder.clone())))).await;
         // Whoever is frozen after this proof has their turns ended by the next who publishes there.
+        // So has one whose folder is given to another user after this look at its mark.
+        let is_owner = self.claim(folders, Taking::Never).await;
         let leads = self.leadership.confirm().await;
-        let may_publish =
-            leads.and_then(|()| self.leadership.peek(|view| view.exports.check_not_failed(&self.key)));
+        let may_publish = leads
+            .and(is_owner)
+            .and_then(|()| self.leadership.peek(|view| view.exports.check_not_failed(&self.key)));
         let must_stop = may_publish.is_err();
         let end = |folder: Folder, begun: Called<(Option<TurnId>, Agent)>| async move {
             let (Some(turn), agent) = begun? else { return Ok(Outcome::Done) };
@@ -217,9 +223,10 @@ impl Exporter {
         may_publish.map(|()| outcomes)
     }
 
-    /// Fails unless every table lies in a folder that is the user's, or now becomes theirs.
-    async fn claim(&self, owner: &Owner, root: &str) -> Result<()> {
-        let folders = self.plan.tables.iter().map(|table| owners::top_folder(root, &table.folder.path));
+    /// Fails unless each of these lies in a folder that is the user's, or now becomes theirs.
+    async fn claim(&self, folders: &[&Folder], taking: Taking) -> Result<()> {
+        let Some((owner, root)) = &self.owner else { return Ok(()) };
+        let folders = folders.iter().map(|folder| owners::top_folder(root, &folder.path));
         let shared =
             || ErrorKind::Forbidden.because(format!("all users share {root}; choose a folder in it"));
         for folder in folders.collect::<Option<BTreeSet<_>>>().ok_or_else(shared)? {
@@ -227,7 +234,7 @@ impl Exporter {
                 "{folder} is not yours; choose another folder, or have the operator run `phantom give-folder {folder} {}`",
                 owner.user
             );
-            let claim = |folder| self.delegates.claim(folder, owner, Taking::IfFree, |task| self.here(task));
+            let claim = |folder| self.delegates.claim(folder, owner, taking, |task| self.here(task));
             if self.call_all(&[folder.as_str()], claim).await? != [true] {
                 return Err(ErrorKind::Forbidden.because(refusal));
             }

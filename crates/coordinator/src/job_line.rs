@@ -37,6 +37,8 @@ pub struct JobLine {
     json: Arc<RawValue>,
     /// Once someone has asked.
     columns: Arc<OnceLock<Option<Arc<[String]>>>>,
+    /// What [`names_of`](crate::rights::names_of) has found in it.
+    pub names: Arc<OnceLock<Result<Box<[u64]>, String>>>,
 }
 
 impl JobLine {
@@ -60,6 +62,7 @@ impl JobLine {
             question: question.finish(),
             json: json.into(),
             columns: Arc::default(),
+            names: Arc::default(),
         })
     }
 

@@ -93,7 +93,7 @@ fn of_loads(view: View<'_>) -> impl Iterator<Item = Name<'_>> {
 /// Who has a snapshot or a load of this name that `user` may use.
 fn usable<'a>(view: View<'a>, user: Option<&'a str>, text: &str) -> BTreeSet<Option<&'a str>> {
     let snapshots = &view.tables.snapshots;
-    let loaded = snapshots.namesakes(text).filter(|it| rights::to_snapshot(view, user, it).is_some());
+    let loaded = snapshots.namesakes(text).filter(|it| rights::may_use(view, user, it));
     let loading =
         of_loads(view).filter(|&name| name.text == text && rights::to_load(view, user, name).is_some());
     // An earlier release renamed a user's snapshot when the operator took its name. Their batches must not go to the operator's.

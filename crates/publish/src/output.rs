@@ -104,19 +104,21 @@ pub fn publish(folder: &str, draft: &Path, publisher: Publisher) -> Result<(), E
         if !is_in_place || publisher.replace {
             return Ok(Some(Change { new: vec![(source, RESULT_FILE.to_owned())], ..change }));
         }
-        refuse_damaged(&place)?;
+        refuse_damaged(&place, draft)?;
         Ok(Some(Change { kept: [RESULT_FILE.to_owned()].into(), ..change }))
     })
 }
 
-fn refuse_damaged(place: &Place) -> Result<(), Error> {
+fn refuse_damaged(place: &Place, draft: &Path) -> Result<(), Error> {
     let entries = place.entries().map_err(|error| cannot_write(&place.path, error))?;
     let Some(entry) = entries.iter().find(|entry| entry.name == RESULT_FILE) else { return Ok(()) };
     let file = File::unpinned(place.show(RESULT_FILE), entry.len);
-    match phantom_tables::is_damaged(&file)? {
-        true => {
-            Err(Error::at(file, "this download has been damaged since; give --replace to write it again"))
-        }
+    let draft_len = draft.metadata().map_err(|error| Error::at(draft.display(), error))?.len();
+    match phantom_tables::is_damaged(&file, &File::unpinned(draft.display().to_string(), draft_len))? {
+        true => Err(Error::at(
+            file,
+            "this download has been damaged since, or an early build left no checksum in it; give --replace to write it again",
+        )),
         false => Ok(()),
     }
 }

@@ -103,14 +103,15 @@ impl Folder {
     /// the first ones, so they stay unless the user has said otherwise.
     fn admit(&self, place: &Place, contents: &Contents) -> Result<Self, Error> {
         self.publisher.admit(place, contents)?;
-        let first = contents.visible.first().filter(|_| contents.has_marker && !self.publisher.replace);
+        let first = contents.visible.first().filter(|_| !self.publisher.replace);
         let Some((file, (version, _))) = first.and_then(|file| Some((file, file.part()?))) else {
             return Ok(self.clone());
         };
         let found = Self { version: version.to_owned(), ..self.clone() };
-        match version == self.version || found.is_in_place(contents) {
+        match version == self.version || found.has_all_parts(contents) {
             true => Ok(found),
-            false => Err(Error::at(place.show(&file.name), UNASKED)),
+            false if contents.has_marker => Err(Error::at(place.show(&file.name), UNASKED)),
+            false => Ok(self.clone()),
         }
     }
 
@@ -194,7 +195,8 @@ impl Folder {
             let table = self.admit(&turn.place, contents)?;
             self.with_notes(Notes::refuse_overtaken)?;
             // Whoever was overtaken removes the marker before any file, so a marked table needs no new names unasked.
-            if table.is_in_place(contents) && !(self.publisher.replace && turn.may_lose_files()) {
+            let may_lose_files = turn.may_lose_files() && (self.publisher.replace || !contents.has_marker);
+            if table.has_all_parts(contents) && !may_lose_files {
                 // A lake's table may have adopted the files under these names.
                 return Ok(Some(Change { kept: contents.names().into_iter().collect(), ..change }));
             }
@@ -244,11 +246,13 @@ impl Folder {
     }
 
     fn is_in_place(&self, contents: &Contents) -> bool {
+        self.has_all_parts(contents) && contents.has_marker == (self.shards > 0)
+    }
+
+    fn has_all_parts(&self, contents: &Contents) -> bool {
         let mut shards = Vec::from_iter(contents.visible.iter().map(|file| self.shard_in(file)));
         shards.sort();
-        shards.into_iter().eq((0..self.shards).map(Some))
-            && contents.has_marker == (self.shards > 0)
-            && (self.shards == 0 || contents.obstacle.is_none())
+        shards.into_iter().eq((0..self.shards).map(Some)) && (self.shards == 0 || contents.obstacle.is_none())
     }
 
     /// The name of a whole file for each shard that has one. A visible file is preferred to a staged one.

@@ -3,6 +3,8 @@
 //! Places are found once, when the input is planned, and are then compared with the roots without asking their storage.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs;
+use std::os::unix::fs::{DirEntryExt, MetadataExt};
 use std::path::{Component, Path, PathBuf};
 
 use globset::Glob;
@@ -18,6 +20,8 @@ use crate::{Input, Split};
 const FEW: usize = 64;
 /// More than this are joined in any case.
 const MOST: usize = 1024;
+/// A root with more names than this is taken to hold any hard link that it could.
+const MOST_SEARCHED: usize = 1 << 20;
 
 /// Folders that hold files. Each is a glob, so one that ends in `**` stands for all below it too.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,7 +43,7 @@ impl Places {
         Self(tables.map(|path| text(&Path::new(path).join(ANY_FOLDERS))).collect())
     }
 
-    /// Those of the `splits` that give a column, with their links resolved. A root that holds one is added as it is spelled.
+    /// Those of the `splits` that give a column, with their links resolved. A root that holds one, or a hard link to one, is added as it is spelled.
     pub(crate) fn of(splits: &[Split], roots: &[String]) -> Self {
         let with_columns = splits.iter().filter(|split| split.table.fields.len() > split.table.ids);
         let files = BTreeSet::from_iter(with_columns.map(|split| split.file.path.as_str()));
@@ -49,7 +53,7 @@ impl Places {
         let lazy_roots = LazyRoots::existing(roots);
         let mut resolved = BTreeMap::new();
         let mut folders = BTreeSet::new();
-        let mut holders = BTreeSet::new();
+        let mut holders = BTreeSet::from_iter(roots_with_hard_links(&files, roots));
         for file in files {
             let file = without_links(file, &mut resolved);
             let holding = lazy_roots.on_the_way_to(&file).filter(|(_, root)| file.starts_with(root));
@@ -89,6 +93,35 @@ impl Input {
              must move its files out of the root and load them anew, or grant it"
         )))
     }
+}
+
+/// Those of the `roots` in which any of the `files` has a name. None is looked at unless a file has several names.
+fn roots_with_hard_links<'a>(files: &BTreeSet<&str>, roots: &'a [String]) -> Vec<&'a str> {
+    let on_disks = files.iter().filter(|file| !roots.is_empty() && is_on_a_disk(file));
+    let linked = on_disks.filter_map(|file| fs::metadata(file).ok()).filter(|file| file.nlink() > 1);
+    let linked = BTreeSet::from_iter(linked.map(|file| (file.dev(), file.ino())));
+    let roots = roots.iter().map(String::as_str);
+    roots.filter(|root| !linked.is_empty() && is_on_a_disk(root) && holds_any(root, &linked)).collect()
+}
+
+/// Whether any of these devices and inodes lies below `root`. No link leads a user out of a root, so none is followed.
+fn holds_any(root: &str, files: &BTreeSet<(u64, u64)>) -> bool {
+    let mut unread = vec![PathBuf::from(root)];
+    let mut searched = 0;
+    while let Some(folder) = unread.pop() {
+        let Ok(device) = fs::metadata(&folder).map(|folder| folder.dev()) else { continue };
+        if files.range((device, 0)..=(device, u64::MAX)).next().is_none() {
+            continue;
+        }
+        for entry in fs::read_dir(&folder).into_iter().flatten().flatten() {
+            searched += 1;
+            if searched > MOST_SEARCHED || files.contains(&(device, entry.ino())) {
+                return true;
+            }
+            unread.extend(entry.file_type().is_ok_and(|kind| kind.is_dir()).then(|| entry.path()));
+        }
+    }
+    false
 }
 
 /// Each folder is resolved once, and kept in `folders`.
@@ -158,6 +191,20 @@ mod tests {
         ] {
             assert_eq!(is_held(&Places::below([path].into_iter()), root), expected, "{path} in {root}");
         }
+    }
+
+    #[test]
+    fn a_hard_link_counts_only_for_the_root_that_has_it() {
+        let top = tempfile::tempdir().unwrap();
+        let at = |name: &str| text(&top.path().join(name));
+        ["open/deep", "other", "backup"].iter().for_each(|name| fs::create_dir_all(at(name)).unwrap());
+        let (file, roots) = (at("pay.csv"), [at("open"), at("other")]);
+        fs::write(&file, "wage").unwrap();
+        let holders = || roots_with_hard_links(&[file.as_str()].into(), &roots);
+        fs::hard_link(&file, at("backup/pay.csv")).unwrap();
+        assert!(holders().is_empty());
+        fs::hard_link(&file, at("open/deep/renamed.csv")).unwrap();
+        assert_eq!(holders(), [at("open")]);
     }
 
     #[test]

@@ -94,6 +94,8 @@ pub fn check_granted_batch(
     let mut jobs =
         jobs.into_iter().map(|line| storable(&line)).collect::<Result<Vec<_>, _>>().map_err(invalid)?;
     jobs.iter().try_for_each(check_size).map_err(invalid)?;
+    // A grant may be narrowed while they wait.
+    jobs.iter().filter(|_| user.is_some()).for_each(|line| _ = crate::rights::names_of(line));
     let mut verdicts = Vec::new();
     let mut uses = Vec::new();
     if let Some(snapshot) = &snapshot {

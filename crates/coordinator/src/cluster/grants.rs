@@ -17,9 +17,6 @@ use crate::tables::no_room;
 use crate::tables::records::{End, JobRecord};
 use crate::work::Export;
 
-/// How much of a user's jobs one request searches for columns that it closes, since that holds the leader's lock.
-const MOST_SEARCHED_BYTES: usize = 4 << 20;
-
 /// How many patterns a refusal names.
 const PATTERNS_NAMED: usize = 10;
 
@@ -29,20 +26,22 @@ type Checked = BTreeMap<JobId, Rc<Rights>>;
 impl Cluster {
     /// Stores a grant, in place of any with the same giver, user and pattern.
     pub fn grant(&mut self, grant: Grant) -> Result<()> {
+        let record = rights::record_of(&self.tables, self.view().loads.iter(), grant);
         let grants = &self.tables.grants;
-        grants.allow(&grant)?;
+        grants.allow(&record)?;
+        let grant = &record.grant;
         let replaced = grants.get(grant.granted_by.as_deref(), &grant.user, &grant.pattern);
         if replaced.is_none() && self.tables.room.is_exhausted {
             return Err(no_room());
         }
-        let may_narrow = replaced.is_some_and(|replaced| replaced.except != grant.except);
+        let may_narrow = replaced.is_some_and(|replaced| replaced.grant.except != grant.except);
         let user = grant.user.clone();
         let jobs = self.jobs_under_grants_to(&user);
-        self.tables.grants.put(grant, &mut self.cx);
+        self.tables.grants.put(record, &mut self.cx);
         if may_narrow {
             self.note_revocation(&user);
         }
-        self.fail_jobs_without_rights(jobs, MOST_SEARCHED_BYTES);
+        self.fail_jobs_without_rights(jobs);
         Ok(())
     }
 
@@ -52,9 +51,9 @@ impl Cluster {
         let is_revocable = |grant: &&Grant| {
             grant.user == *user && (caller.is_none() || grant.granted_by.as_deref() == caller)
         };
-        let revocable = || grants.iter().filter(is_revocable);
+        let revocable = || grants.iter().map(|record| &record.grant).filter(is_revocable);
         let revoked = match grants.get(caller, user, pattern) {
-            Some(own) => vec![own.clone()],
+            Some(own) => vec![own.grant.clone()],
             None => revocable().filter(|grant| grant.pattern == *pattern).cloned().collect(),
         };
         if revoked.is_empty() {
@@ -66,7 +65,7 @@ impl Cluster {
         let jobs = self.jobs_under_grants_to(user);
         revoked.iter().for_each(|grant| self.tables.grants.revoke(grant, &mut self.cx));
         self.note_revocation(user);
-        self.fail_jobs_without_rights(jobs, MOST_SEARCHED_BYTES);
+        self.fail_jobs_without_rights(jobs);
         Ok(())
     }
 
@@ -111,9 +110,10 @@ impl Cluster {
 
     /// Checks every job that needs a grant afresh. A restored catalogue may have older jobs than grants.
     pub(super) fn review_rights_of_jobs(&mut self) {
-        let jobs =
-            self.tables.jobs.open().filter(|job| job.needs_grant).map(|job| (job.id, Rights::ALL.into()));
-        self.fail_jobs_without_rights(jobs.collect(), usize::MAX);
+        let jobs = self.tables.jobs.open().filter(|job| job.needs_grant);
+        // They are searched now, so that no later request has to.
+        let jobs = jobs.inspect(|job| _ = rights::names_of(&job.line));
+        self.fail_jobs_without_rights(jobs.map(|job| (job.id, Rights::ALL.into())).collect());
     }
 
     fn jobs_under_grants_to(&self, user: &str) -> Checked {
@@ -123,8 +123,8 @@ impl Cluster {
         jobs.filter_map(|job| Some((job.id, rights(self, job)?))).collect()
     }
 
-    /// Fails those of these jobs that would now be refused. So does any that may be, once `budget` bytes have been searched.
-    fn fail_jobs_without_rights(&mut self, jobs: Checked, mut budget: usize) {
+    /// Fails those of these jobs that would now be refused.
+    fn fail_jobs_without_rights(&mut self, jobs: Checked) {
         let mut rights = rights_by_batch();
         for (id, earlier) in jobs {
             let job = &self.tables.jobs[id];
@@ -138,11 +138,7 @@ impl Cluster {
             let reason = match rights(self, job) {
                 None => "your grant of its snapshot has been revoked".to_owned(),
                 Some(rights) if rights.includes(&earlier) => continue,
-                Some(_) if job.line.json().len() > budget => {
-                    "some columns of its snapshot are no longer granted to you; rerun it if it needs none of them".into()
-                }
                 Some(rights) => {
-                    budget -= job.line.json().len();
                     let Err(refusal) = rights.check_job(&job.line) else { continue };
                     refusal.message
                 }

@@ -2,14 +2,14 @@
 //!
 //! [`Input::check`] is the one rule. It holds a grant against every snapshot and load that it gives rights to, whoever asked for
 //! those and whether or not a load is interrupted. Whichever comes second is refused, the grant or the load. If a root is newer
-//! than both, the loads of the grant's user are.
+//! than both, the loads of the grant's user are. Only the columns that a grant names count: a newer one is closed too, but
+//! nobody has asked for that, so it refuses no load.
 
 use std::borrow::Cow;
 use std::collections::BTreeSet;
 
 use glob::Pattern;
 use phantom_api::{Error, ErrorKind, Grant, LoadRequest, Result, Source};
-use phantom_format::columns::Field;
 use phantom_tables::{ColumnPlaces, Places};
 use serde_json::Value;
 
@@ -17,7 +17,7 @@ use super::interrupted;
 use super::snapshots::{self, Holder};
 use crate::ids::Name;
 use crate::origin::Asked;
-use crate::rights::{self, Rights};
+use crate::rights::{self, Rights, visible};
 use crate::source::Planned;
 use crate::tables::records::{ColumnsRead, SnapshotRecord};
 use crate::view::View;
@@ -30,10 +30,6 @@ pub fn columns_read(source: &phantom_ingest::Source, asked: &Asked) -> Option<Co
         of_vertices: names(source.fields()),
         places: asked.places.clone(),
     })
-}
-
-fn visible(fields: &[Field]) -> impl Iterator<Item = &str> {
-    fields.iter().filter(|field| field.is_visible()).map(|field| field.name.as_str())
 }
 
 /// The tables of a snapshot or a load.
@@ -103,7 +99,7 @@ impl<'a> Input<'a> {
         let applies = loader != Some(&grant.user)
             && (grant.granted_by.is_none() || grant.granted_by.as_deref() == loader)
             && self.snapshot.map_or_else(|| pattern.matches(text), |it| rights::matches(pattern, it));
-        self.closed_by(if applies { Rights::given_by(grant) } else { Rights::ALL })
+        self.closed_by(if applies { Rights::excepting(grant) } else { Rights::ALL })
     }
 
     /// Fails if the `grant` closes a column that anyone could load from one of the `roots`. Of a user's paths, only those
@@ -151,7 +147,7 @@ impl Public<'_> {
         };
         let of_loader = loader.map(|loader| format!(", which is {loader}'s")).unwrap_or_default();
         let remedy = match loader {
-            None => "Move the files out of the root and load them from there",
+            None => "Move the files, and any hard link to them, out of the root and load them from there",
             Some(_) => {
                 "Have the operator load the files from outside the roots, or delete them once they are loaded and give the \
                  grant only then"
@@ -211,6 +207,7 @@ pub fn check_load(view: View, load: &LoadRequest, planned: &Planned) -> Result<(
     let Some(input) = Input::of_plan(name, &planned.source, &planned.asked) else { return Ok(()) };
     let givers = BTreeSet::from([None, loader]);
     let grants = givers.into_iter().flat_map(|giver| view.tables.grants.given_by(giver));
+    let grants = grants.map(|(pattern, record)| (pattern, &record.grant));
     grants.filter(|(_, grant)| !grant.except.is_empty()).try_for_each(|(pattern, grant)| {
         let checked = input.check(pattern, grant, &files.load_roots, |_| true);
         checked.map_err(|public| public.refusal(grant, loader))
@@ -222,7 +219,7 @@ pub fn source(view: View, load: &LoadRequest) -> Source {
     let mut source = load.source.clone();
     if let (Source::Files(files), Some(user)) = (&mut source, load.user.as_deref()) {
         for input in inputs(view).filter(|input| input.name.loader.is_none()) {
-            let rights = rights::to_load(view, Some(user), input.name).unwrap_or(Rights::ALL);
+            let rights = rights::excepted(view, user, input.name);
             for (_, closed) in input.closed_by(rights) {
                 if let Files::At(places) = closed {
                     files.closed.extend(places.0.iter().cloned());

@@ -98,7 +98,7 @@ pub fn manifest(
         return pieces_of(view, id, columns);
     }
     let result = stored(view, id, columns, with, user)?;
-    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[result.snapshot.id]).is_some();
+    let is_granted = rights::may_use(view, user, &view.tables.snapshots[result.snapshot.id]);
     blobs_of(view, id, result, !is_granted)
 }
 
@@ -204,7 +204,7 @@ fn may_name_source(view: View, job: &JobRecord) -> bool {
     let user = job.line.user.as_deref();
     let has_token = user.is_some_and(|user| view.tables.tokens.has_user(user));
     snapshot.may_be_removed_by(user)
-        || !(job.needs_grant || has_token || rights::to_snapshot(view, user, snapshot).is_some())
+        || !(job.needs_grant || has_token || rights::may_use(view, user, snapshot))
 }
 
 fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {

@@ -35,7 +35,7 @@ pub enum Holder<'a> {
 
 /// The snapshots that `user` may use.
 pub fn graphs(view: View, user: Option<&str>) -> Vec<Graph> {
-    let granted = view.tables.snapshots.listed().filter(|it| rights::to_snapshot(view, user, it).is_some());
+    let granted = view.tables.snapshots.listed().filter(|it| rights::may_use(view, user, it));
     let contested = names::contested(view);
     let is_shadowed = |name: Name| {
         contested.contains(name.text) && names::meant(view, user, name.text.into()).ok() != Some(name)
@@ -271,7 +271,7 @@ pub fn ended_load(view: View, request: &LoadRequest, ticket: &Ticket) -> Option<
 fn made_by(view: View, request: &LoadRequest, outcome: Result<String>) -> Result<Graph> {
     let user = request.user.as_deref();
     let snapshot = outcome?.parse().ok().and_then(|id| view.tables.snapshots.get(RunId(id)));
-    let listed = snapshot.filter(|it| !it.removed && rights::to_snapshot(view, user, it).is_some());
+    let listed = snapshot.filter(|it| !it.removed && rights::may_use(view, user, it));
     let snapshot = listed.ok_or_else(|| removed_again(&request.name))?;
     if view.presence_of(snapshot.id()) > Presence::Away {
         return Err(ErrorKind::Lost.because(view.describe_loss(snapshot.id())));

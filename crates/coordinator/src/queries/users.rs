@@ -22,7 +22,7 @@ const FREE_COLUMN_BYTES: u64 = 64 << 10;
 pub fn grants(view: View, user: Option<&str>) -> Vec<Grant> {
     let is_shown =
         |grant: &&Grant| user.is_none_or(|it| grant.user == it || grant.granted_by.as_deref() == user);
-    view.tables.grants.iter().filter(is_shown).cloned().collect()
+    view.tables.grants.iter().map(|record| &record.grant).filter(is_shown).cloned().collect()
 }
 
 /// One user's quota, or with `None` that of every user who has no limits of their own.

@@ -125,7 +125,7 @@ impl Tables {
         upgrade::jobs(&mut batches, &mut jobs, &tokens, &receipts, cx);
         jobs.values_mut().for_each(upgrade::result);
         upgrade::users(&tokens, &mut grants, cx);
-        let tables = Self {
+        let mut tables = Self {
             root,
             snapshots: Snapshots::new(snapshots),
             loads: AcceptedLoads(reader.table()),
@@ -137,6 +137,7 @@ impl Tables {
             set_aside: reader.finish(cx),
             room: Room::UNBOUNDED,
         };
+        upgrade::exceptions(&mut tables, cx);
         Ok((tables, others))
     }
 

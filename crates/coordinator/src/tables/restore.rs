@@ -1,10 +1,9 @@
 //! What may replace what, among backups and stored catalogues, and what outlasts a restore.
 
-use phantom_api::Grant;
 use phantom_catalogue::{Contents, restored_in_term};
 use phantom_protocol::Term;
 
-use super::records::{NodeRecord, PastStamps, Record, RootRecord, TokenRecord, VotersRecord};
+use super::records::{GrantRecord, NodeRecord, PastStamps, Record, RootRecord, TokenRecord, VotersRecord};
 use super::root::keys;
 
 /// Gives a `backup` what must outlast the `stored` catalogue that it is about to replace.
@@ -38,7 +37,8 @@ pub fn prepare_restore(backup: &mut Contents, stored: &Contents) {
 /// that the other lacks.
 fn choose_tokens(backup: &mut Contents, root: &mut RootRecord, stored: &Contents, replaced: RootRecord) {
     let is_token = |name: &str| {
-        name.split_once('/').is_some_and(|(table, _)| [TokenRecord::TABLE, Grant::TABLE].contains(&table))
+        name.split_once('/')
+            .is_some_and(|(table, _)| [TokenRecord::TABLE, GrantRecord::TABLE].contains(&table))
     };
     let own = &mut root.history;
     let mut other = replaced.history;

@@ -12,12 +12,15 @@ use phantom_format::columns::Kind;
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 
+use super::Tables;
 use super::grants::Grants;
 use super::records::{
-    BatchRecord, JobRecord, ReceiptRecord, Record, RootRecord, SnapshotRecord, Subject, TokenRecord,
+    BatchRecord, GrantRecord, JobRecord, ReceiptRecord, Record, RootRecord, SnapshotRecord, Subject,
+    TokenRecord,
 };
 use crate::context::Context;
 use crate::job_line::JobLine;
+use crate::rights;
 
 /// The columns of `degree`, in the releases that stored no names. The last are only of a job with a `weight`.
 const DEGREES: [&str; 6] = ["in_degree", "out_degree", "in_rows", "out_rows", "in_sum", "out_sum"];
@@ -98,8 +101,16 @@ pub fn users(tokens: &BTreeMap<String, TokenRecord>, grants: &mut Grants, cx: &m
     for TokenRecord { token, .. } in tokens.values().filter(|record| !record.is_bound_by_grants) {
         cx.write(TokenRecord { token: token.clone(), is_bound_by_grants: true }.put());
         let user = token.user.clone();
-        grants.put(Grant { pattern: "*".into(), user, except: Vec::new(), granted_by: None }, cx);
+        let grant = Grant { pattern: "*".into(), user, except: Vec::new(), granted_by: None };
+        grants.put(GrantRecord { grant, opens: None }, cx);
     }
+}
+
+/// A grant with exceptions once opened any other column. It keeps those that its snapshots have now.
+pub fn exceptions(tables: &mut Tables, cx: &mut Context) {
+    let earlier = tables.grants.iter().filter(|it| !it.grant.except.is_empty() && it.opens.is_none());
+    let records = Vec::from_iter(earlier.map(|it| rights::record_of(tables, [], it.grant.clone())));
+    records.into_iter().for_each(|record| tables.grants.put(record, cx));
 }
 
 /// Brings the jobs of releases without grants under them. The `tokens` are as they were stored.

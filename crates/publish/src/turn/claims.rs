@@ -14,7 +14,7 @@ use std::{io, thread};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use phantom_store::objects::{LONGEST_AZURE_REQUEST, Object, Upload};
+use phantom_store::objects::{LONGEST_AZURE_REQUEST, Object, Upload, of_completion};
 use phantom_store::{Cloud, Entry, Mode, Outage, Place};
 
 use super::{LEASE, OLD_PREFIX, TOMBSTONE, Turn, object, random, uploads};
@@ -41,7 +41,7 @@ pub fn reveal(turn: &Turn, own: &str, name: &str) -> io::Result<()> {
 /// Makes the object `name` of a few `bytes`, which the turn's file `own` has too. Tests know this step as `call`.
 pub fn write_small(turn: &Turn, call: &str, name: &str, own: &str, bytes: Bytes) -> io::Result<()> {
     if turn.place.cloud() == Some(Cloud::Google) {
-        return uploads::write(turn, call, name, |upload| upload.put(bytes));
+        return uploads::write(turn, call, name, |upload| upload.put(bytes)).map_err(of_completion);
     }
     let record = format!("{OLD_PREFIX}{RECORD_INFIX}{:016x}", random());
     turn.own.create_empty(&record, Mode::Inherited)?;

@@ -29,6 +29,7 @@ use phantom_store::{Error, Kind, Mode, Moves, NewFile, Place, at_once, if_there}
 use serde::{Deserialize, Serialize};
 
 pub use self::claims::prove;
+use self::trial::Sample;
 use crate::contents::Contents;
 use crate::names::{ID_DIGITS, TURN_PREFIX, is_table_name, is_turn};
 use crate::surroundings::{folders_above, names_starting, refuse_table_at};
@@ -47,6 +48,8 @@ const LEASE: Duration = Duration::from_secs(1);
 pub const ATTEMPTS: u32 = 10;
 
 const TOMBSTONE: &str = "old-tombstone";
+
+const SPOILT: &str = "the server has damaged a copy";
 
 /// How an attempt to publish has ended.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -292,12 +295,8 @@ impl Turn {
             self.about_to("prepare", name);
             Ok((self.fence.prepare(self, source, format!("{NEW_PREFIX}{number}"), name)?, name))
         })?;
-        if self.place.store().moves() == Moves::ByCopy && !ready.is_empty() {
-            if trial::has_spoilt_prepared(self)? {
-                return self.start_afresh("the server has damaged a copy");
-            }
-            self.spoils_uploads = !traces::needs_claims(&self.place) && trial::spoils_uploads(self)?;
-        }
+        let makes_copies = self.place.store().moves() == Moves::ByCopy && !ready.is_empty();
+        let sample = if makes_copies { self.try_out_copies(&change)? } else { None };
         self.fence.prepare_removals(self, contents)?;
         // Whoever ends the turn from now on finds all that is in it.
         self.check()?;
@@ -317,8 +316,14 @@ impl Turn {
             self.sync()?;
         }
         self.place.for_each(&ready, |(file, name)| self.fence.reveal(self, file, name))?;
-        self.refuse_spoilt(&change)?;
+        if makes_copies {
+            self.refuse_spoilt(&change, sample.as_ref())?;
+        }
+        // A removal that has had no answer may yet be made, so the next publisher must not keep these names.
+        let had_to_stay = self.must_stay;
+        self.must_stay |= self.fence.lets_requests_land_late();
         self.place.for_each(&earlier, |name| self.fence.remove(self, name))?;
+        self.must_stay = had_to_stay;
         self.sync()?;
         self.place.for_each(&change.litter, |name| self.fence.remove(self, name))?;
 
@@ -340,22 +345,37 @@ impl Turn {
         self.sync()
     }
 
-    /// Ends the turn if a file that a `change` has had a server copy has lost its footer on the way, and removes that file.
-    fn refuse_spoilt(&self, change: &Change) -> io::Result<()> {
-        if self.place.store().moves() != Moves::ByCopy || change.new.is_empty() {
-            return Ok(());
+    /// Chooses a way of copying that leaves the prepared files of a `change` whole, or ends the turn.
+    fn try_out_copies(&mut self, change: &Change) -> io::Result<Option<Sample>> {
+        if trial::has_spoilt_prepared(self)? {
+            self.start_afresh(SPOILT)?;
         }
+        let copies_by_upload = !traces::needs_claims(&self.place);
+        self.spoils_uploads = copies_by_upload && trial::spoils_uploads(self)?;
+        let Some(sample) = Sample::of(self, change)? else { return Ok(None) };
+        while sample.is_spoilt_by_copying(self)? {
+            if !copies_by_upload || self.spoils_uploads {
+                self.start_afresh(SPOILT)?;
+            }
+            self.spoils_uploads = true;
+        }
+        Ok(Some(sample))
+    }
+
+    /// Ends the turn if a file that a `change` has had a server copy is seen to have changed on the way, and removes that file.
+    fn refuse_spoilt(&self, change: &Change, sample: Option<&Sample>) -> io::Result<()> {
         let names = BTreeSet::from_iter(change.new.iter().map(|(_, name)| name));
         let mut copies = self.place.entries()?;
         copies.retain(|entry| names.contains(&entry.name));
         let spoilt = self.place.for_each(&copies, |entry| {
-            match if_there(Origin::of(&self.place, entry))?.flatten() {
-                Some(_) => Ok(false),
-                None => self.fence.remove(self, &entry.name).map(|()| true),
-            }
+            let is_spoilt = match sample.filter(|sample| sample.final_name == entry.name) {
+                Some(sample) => sample.differs_from(&self.place, &entry.name)?,
+                None => if_there(Origin::of(&self.place, entry))?.flatten().is_none(),
+            };
+            if is_spoilt { self.fence.remove(self, &entry.name).map(|()| true) } else { Ok(false) }
         })?;
         if spoilt.contains(&true) {
-            return self.start_afresh("the server has damaged a copy");
+            return self.start_afresh(SPOILT);
         }
         Ok(())
     }

@@ -105,6 +105,15 @@ fn explain_in(cloud: Cloud, error: object_store::Error) -> io::Error {
     io::Error::other(Outage::new(reason, is_busy || is_answer_cut || cloud.has_answered()))
 }
 
+/// What the `error` of an upload's completion means. One that finds no such upload may be the repeat of one whose reply was lost, so
+/// it is an outage, after which the write is begun afresh.
+pub fn of_completion(error: io::Error) -> io::Error {
+    let reason = error.to_string();
+    let is_gone = error.kind() == io::ErrorKind::NotFound
+        || ["NoSuchUpload", "InvalidBlockList"].iter().any(|code| reason.ends_with(code));
+    if is_gone { io::Error::other(Outage::new(format!("an upload was lost: {reason}"), true)) } else { error }
+}
+
 /// Leaves out what stands before the host in each URL. The endpoint may have a password there, and users see these errors.
 fn without_logins(text: &str) -> String {
     static LOGIN: LazyLock<Regex> = LazyLock::new(|| Regex::new("://[^/ ]*@").expect("it is valid"));

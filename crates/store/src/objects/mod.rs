@@ -37,6 +37,7 @@ use object_store::{ListResult, ObjectMeta, ObjectStoreExt};
 
 pub use self::cloud::Cloud;
 use self::errors::explain;
+pub use self::errors::of_completion;
 pub use self::object::Object;
 use self::object::{Pinned, version};
 use self::runtime::wait;

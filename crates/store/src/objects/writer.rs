@@ -6,7 +6,7 @@ use std::{fs, io, mem};
 use object_store::multipart::PartId;
 use object_store::{MultipartId, ObjectStoreExt, PutPayloadMut};
 
-use super::errors::explain;
+use super::errors::{explain, of_completion};
 use super::object::Object;
 use super::runtime::{Pending, wait};
 use super::upload::Upload;
@@ -142,7 +142,8 @@ impl NewFile for Writer {
         self.await_all_but(0)?;
         let parts = mem::take(&mut self.sent);
         wait(async move { bucket.client().complete_multipart(&key, &upload, parts).await })
-            .map_err(explain(self.object.cloud()))?;
+            .map_err(explain(self.object.cloud()))
+            .map_err(of_completion)?;
         self.upload = None;
         Ok(())
     }

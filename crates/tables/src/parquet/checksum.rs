@@ -42,10 +42,15 @@ impl<W: Write> Write for Checked<W> {
     }
 }
 
-/// Whether a file's pages differ from what its footer says of them. It reads them all. A file with no checksum passes.
-pub fn is_damaged(file: &File) -> Result<bool, Error> {
+/// Whether a file's pages differ from what its footer says of them. It reads them all. A file of an early build has no checksum, and
+/// must have the pages of its `twin`, which holds the same table.
+pub fn is_damaged(file: &File, twin: &File) -> Result<bool, Error> {
     let handle = file.open()?;
-    let Some(stated) = Footer::read(file, &handle)?.value_of(KEY) else { return Ok(false) };
+    let stated = match Footer::read(file, &handle)?.value_of(KEY) {
+        None => Footer::read(twin, &twin.open()?)?.value_of(KEY),
+        stated => stated,
+    };
+    let Some(stated) = stated else { return Ok(false) };
     let bytes = stated.split(':').next().and_then(|bytes| bytes.parse().ok()).unwrap_or(0);
     let mut found = Checked::new(io::sink());
     io::copy(&mut Reader::new(handle, 0..file.len.min(bytes)), &mut found)

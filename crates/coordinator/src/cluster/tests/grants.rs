@@ -242,9 +242,7 @@ fn a_column_is_closed_by_its_name_in_the_capitals_of_any_language() {
     }
 }
 
-/// An open bug: see `journal/bugs/narrowed-grant-fails-sound-jobs.md`.
 #[test]
-#[should_panic = "sound jobs have failed"]
 fn closing_a_column_fails_no_job_that_does_not_name_it_however_long_the_jobs_are() {
     let mut rig = Rig::new(2, None);
     rig.grant("g", "ann", &[]);
@@ -255,4 +253,45 @@ fn closing_a_column_fails_no_job_that_does_not_name_it_however_long_the_jobs_are
     assert_eq!(rig.cluster.tables.jobs.open().count(), 12);
     rig.grant("g", "ann", &["secret"]);
     assert_eq!(rig.cluster.tables.jobs.open().count(), 12, "sound jobs have failed");
+}
+
+fn open_columns(rig: &Rig, graph: &str) -> [bool; 2] {
+    let rights = rights::to_name(rig.cluster.view(), Some("ann"), graph.into()).unwrap();
+    ["risk", "country"].map(|column| rights.is_open(column))
+}
+
+#[test]
+fn a_column_that_is_newer_than_a_grant_with_exceptions_is_closed_until_it_is_granted() {
+    for is_loading in [false, true] {
+        let mut rig = Rig::new(2, None);
+        rig.grant("*", "ann", &["danger"]);
+        rig.loads_hang = is_loading;
+        rig.begin(&payments("h")).unwrap();
+        if !is_loading {
+            rig.hand_over();
+        }
+        assert_eq!(open_columns(&rig, "h"), [false, false]);
+        rig.submit_as_ann("h", vec![lone(0, "ann"), risky("hers")]).unwrap();
+        assert_eq!(rig.failed(), [2]);
+        rig.grant("*", "ann", &["risk"]);
+        assert_eq!(open_columns(&rig, "h"), [false, true]);
+    }
+}
+
+#[test]
+fn a_grant_of_an_earlier_release_keeps_the_columns_that_it_opened_and_opens_no_later_one() {
+    let mut rig = Rig::new(2, None);
+    rig.begin(&payments("h")).unwrap();
+    for pattern in ["h", "later"] {
+        rig.grant(pattern, "ann", &["risk"]);
+    }
+    for (_, record) in rig.catalogue.iter_mut().filter(|(name, _)| name.starts_with("grant/")) {
+        let mut earlier: Value = serde_json::from_slice(record).unwrap();
+        earlier.as_object_mut().unwrap().remove("opens").unwrap();
+        *record = earlier.to_string().into_bytes().into();
+    }
+    rig.hand_over();
+    rig.begin(&payments("later")).unwrap();
+    rig.hand_over();
+    assert_eq!([open_columns(&rig, "h"), open_columns(&rig, "later")], [[false, true], [false, false]]);
 }

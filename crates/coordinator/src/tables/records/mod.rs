@@ -12,7 +12,7 @@ mod splits;
 
 use std::fmt::Display;
 
-use phantom_api::{BatchId, Grant, JobId, Process};
+use phantom_api::{BatchId, JobId, Process};
 use phantom_catalogue::{Change, Contents};
 use phantom_protocol::RunId;
 use serde::Serialize;
@@ -85,7 +85,7 @@ tables! {
     NodeRecord => "node", String, |node| node.process.id.clone();
     Process => "coordinator", String, |process| process.id.clone();
     TokenRecord => "token", String, |record| record.token.user.clone();
-    Grant => "grant", String, |grant| Fingerprint::of(&(&grant.granted_by, &grant.user, &grant.pattern)).as_str().into();
+    GrantRecord => "grant", String, |it| Fingerprint::of(&(&it.grant.granted_by, &it.grant.user, &it.grant.pattern)).as_str().into();
     QuotaRecord => "quota", String, |quota| quota.user.clone();
     SnapshotRecord => "snapshot", RunId, |snapshot| snapshot.shape.id;
     LoadRecord => "load", RunId, |load| load.id;

@@ -1,8 +1,8 @@
 //! The records of commands, and of the users who may give them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use phantom_api::{BatchId, JobId, Resource, Token};
+use phantom_api::{BatchId, Grant, JobId, Resource, Token};
 use phantom_protocol::RunId;
 use phantom_tables::ColumnPlaces;
 use serde::{Deserialize, Serialize};
@@ -80,6 +80,11 @@ pub struct ColumnsRead {
 }
 
 impl LoadRecord {
+    /// The names of the columns that it reads from files.
+    pub fn columns_read(&self) -> impl Iterator<Item = &str> {
+        self.reads.iter().flat_map(|it| it.of_edges.iter().chain(&it.of_vertices)).map(String::as_str)
+    }
+
     pub fn full_name(&self) -> Name<'_> {
         Name { loader: self.user.as_deref(), text: &self.name }
     }
@@ -92,6 +97,16 @@ pub struct TokenRecord {
     /// Releases without grants did not write this. Their users could use every snapshot.
     #[serde(default)]
     pub is_bound_by_grants: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GrantRecord {
+    #[serde(flatten)]
+    pub grant: Grant,
+    /// The only columns that a grant with exceptions opens, each in its [plain](crate::rights::plain) form. Earlier releases did
+    /// not write this.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub opens: Option<BTreeSet<String>>,
 }
 
 /// The limits that the operator has set for one user, or for all.
