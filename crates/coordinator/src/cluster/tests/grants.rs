@@ -264,7 +264,7 @@ fn open_columns(rig: &Rig, graph: &str) -> [bool; 2] {
 fn a_column_that_is_newer_than_a_grant_with_exceptions_is_closed_until_it_is_granted() {
     for is_loading in [false, true] {
         let mut rig = Rig::new(2, None);
-        rig.grant("*", "ann", &["danger"]);
+        rig.grant("h*", "ann", &["danger"]);
         rig.loads_hang = is_loading;
         rig.begin(&payments("h")).unwrap();
         if !is_loading {
@@ -273,7 +273,7 @@ fn a_column_that_is_newer_than_a_grant_with_exceptions_is_closed_until_it_is_gra
         assert_eq!(open_columns(&rig, "h"), [false, false]);
         rig.submit_as_ann("h", vec![lone(0, "ann"), risky("hers")]).unwrap();
         assert_eq!(rig.failed(), [2]);
-        rig.grant("*", "ann", &["risk"]);
+        rig.grant("h*", "ann", &["risk"]);
         assert_eq!(open_columns(&rig, "h"), [false, true]);
     }
 }
