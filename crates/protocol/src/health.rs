@@ -26,6 +26,8 @@ pub struct Vitals {
     pub memory: Usage,
     /// The room on its disk, if that is known.
     pub free_space: Option<FreeSpace>,
+    /// The bytes of columns that it had there when that was measured, and that give way to anything else.
+    pub shelved_bytes: u64,
     /// How many bytes of new work the catalogue's tail could take there, if that is known.
     #[serde(default)]
     pub tail_room: Option<u64>,
@@ -39,6 +41,9 @@ pub struct Vitals {
     pub stolen: Option<f64>,
     /// Whether one of its timers was late, for whatever reason.
     pub was_stalled: bool,
+    /// The longest that work for its sockets has waited for their thread. Others may take that for silence.
+    #[serde(default)]
+    pub lag: std::time::Duration,
     /// For how long the process has run.
     pub clock: std::time::Duration,
     /// How long the period was, in seconds.

@@ -4,15 +4,18 @@
 //! one frame in which the caller states the connection's [`Purpose`] and the address that it dialled. The secret shows
 //! only that the other end is some member. A stale host name can lead to another, which must not answer in its place.
 
+use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::io::AsyncWriteExt;
 use tokio::runtime::Handle;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::calls::Pacer;
 use crate::pipes::Pipes;
 use crate::silence::{Arbiter, Arrivals, Patience, SilenceTimeout, await_reply};
 use crate::sockets::{Connection, Port, Sockets, Tcp};
@@ -36,7 +39,7 @@ pub(crate) type Opening = (Purpose, Address);
 /// What a connection is for.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Purpose {
-    /// The caller gives its timeout, so that the server can send keep-alives often enough.
+    /// The caller gives its timeout, so that the server can show life often enough.
     Calls {
         silence_timeout: Duration,
     },
@@ -58,6 +61,10 @@ pub struct Network {
     traffic: Arc<Traffic>,
     pub(crate) silence_timeout: SilenceTimeout,
     pub(crate) patience: Patience,
+    /// The peers to which a link of the mesh has been dialled since any dial last got through.
+    pub(crate) unreached: Arc<Mutex<BTreeSet<Address>>>,
+    pub(crate) outward_pings: Pacer,
+    pub(crate) inward_pings: Pacer,
     pub(crate) max_strangers: usize,
     pub(crate) link_threads: Arc<[Handle]>,
 }
@@ -82,6 +89,9 @@ impl Network {
             traffic: Arc::default(),
             silence_timeout: SilenceTimeout::new(DEFAULT_SILENCE_TIMEOUT),
             patience: Patience::default(),
+            unreached: Arc::default(),
+            outward_pings: Pacer::default(),
+            inward_pings: Pacer::default(),
             max_strangers: DEFAULT_MAX_STRANGERS,
             link_threads: Arc::default(),
         }
@@ -161,8 +171,12 @@ impl Network {
     }
 
     async fn dial(&self, address: &Address, purpose: &Purpose, arrivals: Arrivals) -> io::Result<Connection> {
+        let is_link = matches!(purpose, Purpose::Mesh { .. });
+        if is_link {
+            self.unreached.lock().insert(address.clone());
+        }
         // A link has no timeout of its own, because each channel that waits for it has a failure detector.
-        let timeout = (!matches!(purpose, Purpose::Mesh { .. })).then_some(&self.silence_timeout);
+        let timeout = (!is_link).then_some(&self.silence_timeout);
         // Boxed so that a connection's long-lived task does not keep the room that a handshake needs.
         let open = Box::pin(async {
             // Each round trip has the whole timeout, or a peer that is slow would fail sooner than one that is silent.
@@ -176,6 +190,7 @@ impl Network {
             }
             frame::write(&mut connection.writer, &frame::encode(&(purpose, address))?).await?;
             connection.writer.flush().await?;
+            self.unreached.lock().remove(address);
             Ok(connection)
         });
         open.await

@@ -6,6 +6,7 @@
 //!
 //! A node is *silent* to the leader, or to a peer that says so. While it is waited for it gets no new work.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -13,6 +14,7 @@ use phantom_protocol::{RunId, STRETCH};
 use tracing::warn;
 
 use super::Membership;
+use super::node::Node;
 use super::standing::{Duty, Standing};
 use crate::ids::NodeId;
 
@@ -56,6 +58,8 @@ pub(super) struct Patience {
     cut_off: BTreeSet<NodeId>,
     /// The nodes that have stopped when they were told to, and until when their seats are kept for them.
     restarting: BTreeMap<NodeId, Duration>,
+    /// Since when some node has always been among those.
+    restarting_since: Duration,
 }
 
 /// The silent node that was last given up.
@@ -136,7 +140,13 @@ impl Membership {
         lost < price
     }
 
-    /// The same for a node that the leader has not heard for a failure timeout. One that has not heard the leader for much
+    /// Whether work should go on waiting for a peer because load explains its `silence`. Such a peer would stay in the ring, so
+    /// the work would only begin again on the same nodes. One that stays behind is [slow](super::slow).
+    pub fn excuses_silence(&self, witness: NodeId, peer: NodeId, silence: Duration) -> bool {
+        self.is_either_busy((witness, peer)) && silence < self.patience()
+    }
+
+    /// Whether work should go on waiting for a node that the leader has not heard for a failure timeout. One that has not heard the leader for much
     /// longer has dropped its work, so that is the most that is waited.
     pub fn bears_unheard(&mut self, node: NodeId, stake: &Stake) -> bool {
         let silence = self.detector.silence_of(node);
@@ -147,6 +157,14 @@ impl Membership {
             self.has_news = true;
         }
         is_borne
+    }
+
+    /// The nodes that are out of the ring while work waits for them, each with the time that it has cost. The dearest come first.
+    pub fn awaited_by_work(&self) -> Vec<(NodeId, Duration)> {
+        let Patience { unheard, cut_off, silences, .. } = &self.patience;
+        let mut awaited = Vec::from_iter(unheard.union(cut_off).map(|node| (*node, silences[node].lost)));
+        awaited.sort_by_key(|&(_, lost)| Reverse(lost));
+        awaited
     }
 
     /// The nodes that should sit out for a cut and that runs still rely on, each with the other end.
@@ -176,11 +194,18 @@ impl Membership {
         }
     }
 
-    /// Keeps the seats of a node that was told to stop for so long, unless it is not meant to come back.
+    /// Keeps the seats of a node that was told to stop for so long, unless it could not take them again. Stops that overlap
+    /// share twice that time, or they could keep all work waiting for ever.
     pub fn expect_restart(&mut self, id: NodeId, within: Duration) {
         self.patience.restarting.retain(|_, until| self.now < *until);
-        if self.roster.get(id).is_some_and(|node| !node.is_spot() && !node.record.draining) {
-            self.patience.restarting.insert(id, self.now + within);
+        if self.patience.restarting.is_empty() {
+            self.patience.restarting_since = self.now;
+        }
+        let may_return =
+            |node: &Node| !node.is_spot() && !node.record.draining && !node.is_quarantined(self.now);
+        if self.roster.get(id).is_some_and(may_return) {
+            let until = (self.now + within).min(self.patience.restarting_since + 2 * within);
+            self.patience.restarting.insert(id, until);
         }
     }
 
@@ -196,6 +221,11 @@ impl Membership {
     pub fn awaits_silent_nodes(&self) -> bool {
         !(self.bypassed.is_empty() && self.patience.unheard.is_empty() && self.patience.cut_off.is_empty())
             || self.patience.restarting.keys().any(|&node| self.is_restarting(node))
+    }
+
+    /// Whether the ring may be about to grow by nodes that it has lost.
+    pub fn expects_returns(&self) -> bool {
+        self.awaits_silent_nodes() || self.gathers_returns()
     }
 
     /// Whether a node of a layout is waited for, or is slow and has cost its work some time.

@@ -3,13 +3,14 @@
 //! A client has one lasting connection to each peer, its [`line`], and each call is one of that connection's [`streams`]. Giving a
 //! call up resets its stream, ends its handler, and closes nothing.
 //!
-//! While a call is open the caller sends keep-alives, and the server sends its own for as long as it hears anything. So a link
-//! that is dead one way falls silent both ways, which is how a caller tells it from a slow answer. The server's also carry each
-//! handler's [progress](phantom_runtime::progress), which the caller inherits.
+//! While a call is open the caller pings, and the server speaks only when it has heard something. So a link that is dead one way
+//! falls silent both ways, which is how a caller tells it from a slow answer. The [`pacer`] of either end puts pings off when
+//! there are many, and that time counts as no silence.
 
 mod answering;
 mod line;
 mod message;
+mod pacer;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -22,17 +23,22 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use phantom_runtime::budget::Budget;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 pub(crate) use self::answering::answer_calls;
 use self::line::Line;
+pub(crate) use self::pacer::Pacer;
 use crate::frame::{self, invalid};
 use crate::{Address, Network};
 
 /// How long a server waits for a caller's next frame. An idle caller sends one well before.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// How many calls may be open on one connection. More wait at their caller, so this bounds every queue of handlers.
+const MOST_CALLS: usize = 4096;
 
 /// Something that one process can ask of another.
 pub trait Request: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -69,18 +75,20 @@ pub(crate) type EncodedResponse = Result<Bytes, String>;
 /// Makes calls to any member of the cluster. Clones share their connections.
 ///
 /// A call fails when its peer is [silent](Network::with_silence_timeout), never for being slow. Only a
-/// [patient](Self::patient) one is repeated. Dropping its future is safe at any point, and ends its handler.
+/// [patient](Self::patient) one is repeated. Dropping its future is safe at any point, and ends its handler. One that is
+/// [extra](phantom_runtime::budget) waits for a token.
 #[derive(Clone)]
 pub struct Client {
     network: Network,
     lines: Arc<Mutex<BTreeMap<Address, Arc<Line>>>>,
+    budget: Arc<Budget<Address>>,
     is_patient: bool,
 }
 
 impl Client {
     /// A client with no connections yet.
     pub fn new(network: Network) -> Self {
-        Self { network, lines: Arc::default(), is_patient: false }
+        Self { network, lines: Arc::default(), budget: Arc::default(), is_patient: false }
     }
 
     /// A clone for requests that may be carried out twice, and whose failure would throw work away. One that meets silence
@@ -88,6 +96,16 @@ impl Client {
     /// as the [arbiter](Network::set_arbiter) says.
     pub fn patient(&self) -> Self {
         Self { is_patient: true, ..self.clone() }
+    }
+
+    /// A client that needs all that a link of the mesh to this `peer` needs. It has a connection of its own only if such a link
+    /// has been dialled since any dial last got through, as when either end has no descriptor left.
+    pub fn for_probing(&self, peer: &Address) -> Self {
+        if self.network.unreached.lock().contains(peer) {
+            Self::new(self.network.clone())
+        } else {
+            self.clone()
+        }
     }
 
     /// Sends a request and waits for its response.
@@ -128,7 +146,13 @@ impl Client {
             let (answer, bulk) = self.open_line(peer).await?.call(request, bulk).await?;
             Ok((frame::decode(&answer.map_err(invalid)?)?, bulk))
         };
-        call.await.map_err(|cause| CallError { peer: peer.clone(), cause })
+        let met_silence = |outcome: &io::Result<_>| {
+            outcome.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut)
+        };
+        self.budget
+            .request(peer, call, met_silence)
+            .await
+            .map_err(|cause| CallError { peer: peer.clone(), cause })
     }
 
     async fn open_line(&self, peer: &Address) -> io::Result<Arc<Line>> {
