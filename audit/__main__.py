@@ -51,6 +51,7 @@ def run(arguments) -> bool:
     try:
         cluster.start()
         nemesis.await_repair()
+        client.insist("POST", "/v1/catalogue/init")
         seconds = age.age_of(arguments.seed) if arguments.age is None else arguments.age
         if seconds and arguments.testbed != "ray":
             age.grow_old(cluster, client, seconds)

@@ -65,6 +65,7 @@ class Cluster:
             subprocess.Popen(network.inside(name) + node, env=environment, stderr=subprocess.DEVNULL)
         while len(self.nodes()) < options.machines:
             time.sleep(0.2)
+        self.ask("catalogue", "init")
 
     def process(self, role, name, address):
         argv = [self.binary, role, "--name", name, "--machine", name, "--dir", self.folder / name]

@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, Result};
 use phantom_client::{Address, Client};
 
+use crate::console::Console;
 use crate::files::read;
 use crate::local::Cluster;
 
@@ -29,7 +30,8 @@ pub struct Target {
 
 impl Target {
     pub fn connect(&self) -> Result<Client> {
-        Ok(Client::new(self.address()?)?)
+        Ok(Client::new(self.address()?)?
+            .notifying(|reason| Console::new(false).note(format!("waiting: {reason}"))))
     }
 
     pub fn address(&self) -> Result<Address> {

@@ -66,6 +66,8 @@ class Cluster:
             flags += [f"--threads={shape.threads}", f"--memory={shape.memory}"]
             self._start(network.inside(name) if shape.is_slow else [], "node", name, flags, disk)
         self._await_nodes()
+        if "catalogue init" in (self.ask("status").get("waiting") or ""):
+            self.ask("catalogue", "init")
 
     def ask(self, *words: object) -> Any:
         """Runs a client's command, and gives its answer."""

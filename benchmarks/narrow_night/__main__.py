@@ -79,6 +79,7 @@ def run(cluster: Cluster, args: argparse.Namespace) -> None:
         if time.monotonic() > deadline:
             sys.exit(f"the nodes were not all up after {START_SECONDS} s")
         time.sleep(1)
+    cluster.ask("catalogue", "init")
     graph = ["--model=lifted", f"--edges={int(args.edges)}", "--pad-bytes=128"]
     cluster.ask("generate", *graph, "--jobs-only", "--out", cluster.folder / "jobs")
     jobs = cluster.folder / "jobs/jobs.jsonl"

@@ -69,6 +69,11 @@ class Client:
                 raise RuntimeError(f"fewer than {nodes} nodes came up")
             time.sleep(0.2)
 
+    def found_cluster(self) -> None:
+        """Earlier builds lack the command, and do not ask for it."""
+        if "catalogue init" in (self.ask("status").get("waiting") or ""):
+            self.ask("catalogue", "init")
+
     def load(self, graph):
         return {
             "load": self.time("load", GRAPH, "--edges", graph / "edges", "--vertices", graph / "vertices")

@@ -59,6 +59,7 @@ class Machine:
         try:
             self.wait_until(self.is_head_up)
             self.client.wait_for(self.size)
+            self.client.found_cluster()
             if self.night.jobs == "0":
                 record |= self.client.load(graph)
             else:

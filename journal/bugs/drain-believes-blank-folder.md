@@ -23,11 +23,13 @@ Such a node, like one that is down or cannot read its disk, is drained only when
 
 A silent node that work still waits for shows as `down`, but was accepted for a drain like one that is up. It is now refused while something lacks a copy (P136).
 
-**What it cannot see.** Repair draws no stamp. An image that was taken after the cluster's last write, and during a repair, passes for the folder that it was taken of.
+**Images from before a repair.** Repair drew no stamp, so an image from after the last job passed for a folder that had since been given copies. An independent test lost a snapshot that way, with an image from before another node's drain.
+The end of a repair now draws a stamp, at most once a second, and counts as an end like a job's (`a_folder_from_before_a_repair_is_old`). To demand that stamp of a node which stops before it has it was rejected: its own folder would seem old, and stop a start in turn.
+So an image still passes if its node goes down within a second of the first repair after it.
 
 **Test.** `crates/coordinator/src/cluster/tests/folders.rs`, and `no_node_is_called_drained_while_its_own_disk_is_needed` in the simulation, which looks at the disks whenever `status` lists a node as drained.
 
-**Cost.** Two fields in a node's record, and a small write when a node goes down. The drain of a node whose disk was replaced fails while anything that was lost then is still listed, and from a restore until `--abandon-term`.
+**Cost.** Two fields in a node's record, and a small write when a node goes down. The drain of a node whose disk was replaced fails while anything that was lost then is still listed. [After a restore](replaced-node-undrainable-after-restore.md) it may be refused.
 A node that loses power with its leader, within milliseconds of a job's end, may lack that stamp. It is then taken for a stand-in, and is ready only once the others are up.
 
 **Attempt to break it.** An independent test found two holes, both where no leader had seen the node go down. The first attempt compared with the id of the last committed run, which is drawn when that begins, so a folder from the middle of a pass passed.

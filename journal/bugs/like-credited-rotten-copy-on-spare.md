@@ -25,4 +25,6 @@ It reports one that fails before it reports the load done, so the commit waits f
 **Attempt to break it.** An independent test found that a load then stood still for 126 s, where it had taken 3, if a machine had gone silent just before. That machine was asked for eight copies at a time, and each eight cost a timeout.
 The leader now names only holders whose copies are sound, and a node does not ask a holder again that has not answered. `a_silent_holder_costs_one_timeout_however_many_copies_it_has` shows the second.
 
-**Still so.** A holder that is out of reach when the attempt begins, or does not answer, is credited again from its next listing without having read its copy back. The scrub finds any rot there.
+**Holders out of reach.** One that was away when the attempt began, or did not answer, was credited again from its next listing without having read its copy back.
+A commit that needs such a copy now has another attempt read everything back first (`a_load_credits_no_inherited_copy_whose_holder_was_away_or_silent_until_that_has_read_it_back`). That costs the load its layout.
+If a holder that sits out fails to answer that attempt too, and is sound for all that the leader sees, it is credited: otherwise the load might never end. The scrub finds any rot there.

@@ -13,5 +13,5 @@ To revoke every token instead would have been simpler, but would have done so af
 
 **Cost.** Such a restore needs `accept-loss` if a machine is dead, and the operator then takes the risk. Changes of voters under earlier builds left no roll.
 
-**Attempt to break it.** An independent test found that nodes which had been given up since the backup made up the count. They now stay on the roll (`nodes_that_were_given_up_since_the_backup_stand_in_for_none_that_a_restore_awaits`). One that was drained while it was down, and never told, can still stand in for another.
+**Attempt to break it.** An independent test found that nodes which had been given up since the backup made up the count. They now stay on the roll (`nodes_that_were_given_up_since_the_backup_stand_in_for_none_that_a_restore_awaits`). One that was drained while it was down, and never told, could stand in for another too. A node now counts only if it knows of the latest drain that any has shown (`nor_does_one_that_was_drained_while_it_was_down`), so one that merely missed that drain costs an `accept-loss`.
 Later tests found three more gaps, which are mended: [nodes that the backup had given up](returned-node-is-not-awaited-by-census.md), [emptied nodes](emptied-drained-nodes-fill-the-census.md) and [grants without tokens](restore-revives-grant-without-token.md).

@@ -1,6 +1,6 @@
 # A node deleted every `*.draft` in its data folder
 
-**State:** mended, but for a file that is named just like a node's.
+**State:** mended, but for a file in a node's own folder with the very name that its next drafts have.
 
 **How it showed.** A node was started with a `--dir` whose `data` folder also held a user's `thesis.draft`. The file was gone afterwards.
 
@@ -10,9 +10,9 @@
 
 **Test.** `crates/storage/tests/versions.rs`, `a_start_deletes_only_the_drafts_that_a_node_makes`.
 
-**Cost.** None. A user's file with exactly one of those names, such as `20270102.draft`, still cannot be told from a node's.
+**Cost.** None. A user's file with exactly one of those names, such as `00000102.draft`, still cannot be told from a node's.
 
 **Attempt to break it.** Every place where this build or 9fc7536 creates a file on a node's disk was read. Their drafts have just those three names, spelled in the same way, so none is left behind. Nothing was found.
 
-**Still open.** A start deletes `data/20270102.draft`. The fix to try is to delete only a draft whose number a node could have reached.
-`test_a_node_deletes_no_file_that_is_only_named_like_its_drafts` in `python/tests/test_known_files.py` is expected to fail.
+**A date for a name.** A start still deleted `data/20270102.draft`. It now deletes only a draft whose number is less than a million past the last pack's.
+New names for drafts would have told them all apart, but those that an earlier release left would have stayed for ever. `test_a_node_deletes_no_file_that_is_only_named_like_its_drafts` shows it.

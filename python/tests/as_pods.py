@@ -8,6 +8,7 @@ import sys
 import time
 import urllib.request
 from pathlib import Path
+from typing import Any
 
 import networkx as nx
 
@@ -15,12 +16,12 @@ import phantom
 from phantom._command import Command, binary
 
 
-def start(pod, address, spec, folder):
-    """Starts the pod's container, and returns the URL of its readiness probe."""
+def command_line(pod: str, address: str, spec: dict[str, Any], folder: Path) -> list[str]:
+    """Makes the pod's volumes, and returns what its container runs."""
     (container,) = spec["containers"]
     home = folder / pod
     for mount in container["volumeMounts"]:
-        (home / mount["name"]).mkdir(parents=True)
+        (home / mount["name"]).mkdir(parents=True, exist_ok=True)
     (secret,) = (volume["secret"] for volume in spec["volumes"] if "secret" in volume)
     for item in secret["items"]:
         shutil.copy(folder / "credentials" / item["key"], home / "credentials" / item["path"])
@@ -31,8 +32,13 @@ def start(pod, address, spec, folder):
     here |= {f"={mount['mountPath']}": f"={home / mount['name']}" for mount in container["volumeMounts"]}
     for written, meant in here.items():
         argv = [argument.replace(written, meant) for argument in argv]
-    subprocess.Popen(argv)
+    return argv
 
+
+def start(pod, address, spec, folder):
+    """Starts the pod's container, and returns the URL of its readiness probe."""
+    subprocess.Popen(command_line(pod, address, spec, folder))
+    (container,) = spec["containers"]
     probe = container["readinessProbe"]["httpGet"]
     (port,) = (port["containerPort"] for port in container["ports"] if port["name"] == probe["port"])
     return f"{probe.get('scheme', 'http').lower()}://{address}:{port}{probe['path']}"
@@ -43,7 +49,7 @@ def eventually(attempt):
     while True:
         try:
             return attempt()
-        except OSError:
+        except (OSError, subprocess.CalledProcessError):
             if time.monotonic() > deadline:
                 raise
             time.sleep(0.2)
@@ -52,11 +58,9 @@ def eventually(attempt):
 def main(folder):
     credentials = folder / "credentials"
     Command()("credentials", out=credentials, host="*.night-etcd.graphs.svc")
-    sets = [
-        item["spec"]
-        for item in json.loads((folder / "manifests.json").read_text())
-        if item["kind"] == "StatefulSet"
-    ]
+    manifests = json.loads((folder / "manifests.json").read_text())
+    sets = [item["spec"] for item in manifests if item["kind"] == "StatefulSet"]
+    (init,) = (item["spec"]["template"]["spec"] for item in manifests if item["kind"] == "Job")
     pods = [(f"{spec['serviceName']}-{i}", spec) for spec in sets for i in range(spec["replicas"])]
     addresses = {pod: f"127.0.1.{i}" for i, (pod, _) in enumerate(pods, 1)}
     hosts = [f"{addresses[pod]} {pod}.{spec['serviceName']}.graphs.svc\n" for pod, spec in pods]
@@ -64,6 +68,7 @@ def main(folder):
     subprocess.run(["mount", "--bind", folder / "hosts", "/etc/hosts"], check=True)
 
     probes = [start(pod, addresses[pod], spec["template"]["spec"], folder) for pod, spec in pods]
+    eventually(lambda: subprocess.run(command_line("init", "", init, folder), check=True))
     for probe in probes:
         # Like the kubelet, this does not check certificates.
         eventually(

@@ -47,7 +47,7 @@ def test_the_chart_passes_helm_lint():
     assert helm.lint(CHART)["errors"] == []
 
 
-@pytest.mark.parametrize(("values", "count"), [({}, 9), (EVERY_OPTION | RACKS_AND_SPOT, 11)])
+@pytest.mark.parametrize(("values", "count"), [({}, 10), (EVERY_OPTION | RACKS_AND_SPOT, 12)])
 def test_every_manifest_fits_kubernetes_schemas(values, count):
     manifests = render(values)
     assert len(manifests) == count

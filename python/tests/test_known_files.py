@@ -167,11 +167,9 @@ def test_a_damaged_download_without_a_checksum_is_not_kept(graph: phantom.Graph,
         assert not is_kept
 
 
-@known_issue("start-deletes-others-drafts")
 def test_a_node_deletes_no_file_that_is_only_named_like_its_drafts(tmp_path: Path) -> None:
     phantom.local(nodes=1, threads=1, memory="1GiB", dir=tmp_path).close()
     letter = tmp_path / "node-0/data/20270102.draft"
     letter.write_text("Dear Ann")
-    with may_be_refused(letter.name):
-        phantom.local(nodes=1, threads=1, memory="1GiB", dir=tmp_path).close()
+    phantom.local(nodes=1, threads=1, memory="1GiB", dir=tmp_path).close()
     assert letter.exists()

@@ -2,10 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
+use phantom_api::{AWAITS_INIT, ProcessState};
 use phantom_catalogue::{Backup, Catalogue, Embedded, wait_after_restore};
+use phantom_client::Client;
 use serde_json::json;
 
 use crate::connect::Target;
@@ -16,12 +18,16 @@ use crate::local::Cluster;
 
 #[derive(clap::Subcommand)]
 pub enum Action {
-    /// Say that a cluster whose machines all name one rack is new
+    /// Say that a cluster across hosts is new
     ///
-    /// A blank catalogue and blank nodes in one rack may be all that replaces a lost rack, while the others are still booting. So the
-    /// leader waits until a node of another rack has called, or for this. Run it once, by hand. If older nodes call afterwards, their
-    /// catalogue can no longer be taken back. It changes nothing in a cluster that has been used.
-    Init,
+    /// A blank catalogue and blank nodes may be all that replaces lost disks, while the other machines are still booting. So unless it
+    /// listens on loopback only, the leader waits for those, or for this. Run it once, and never from a unit file: if older nodes call
+    /// afterwards, their catalogue can no longer be taken back. It changes nothing in a cluster that has been used.
+    Init {
+        /// First wait until so many nodes have joined. With all that there are, no older one can be left to call
+        #[arg(long, value_name = "N", default_value_t = 1)]
+        nodes: usize,
+    },
     /// Save the catalogue of a running cluster to a file
     Backup {
         /// The file to write. An earlier backup there is replaced only by a whole one that has lost nothing of it
@@ -56,7 +62,7 @@ pub struct Restore {
 impl Action {
     pub async fn run(self, target: &Target, console: &Console) -> Result<()> {
         match self {
-            Self::Init => init(target, console).await,
+            Self::Init { nodes } => init(nodes, target, console).await,
             Self::Backup { file } => back_up(&file, target, console).await,
             Self::Restore(restore) => restore.run(console).await,
             Self::AcceptLoss => accept_loss(target, console).await,
@@ -64,8 +70,22 @@ impl Action {
     }
 }
 
-async fn init(target: &Target, console: &Console) -> Result<()> {
-    target.connect()?.init_catalogue().await?;
+async fn init(nodes: usize, target: &Target, console: &Console) -> Result<()> {
+    let client = Client::new(target.address()?)?;
+    let mut told = None;
+    loop {
+        let status = client.status().await?;
+        let joined =
+            status.nodes.iter().filter(|it| it.state != ProcessState::Down && !it.process.spot).count();
+        if joined >= nodes || status.waiting.as_deref() != Some(AWAITS_INIT) {
+            break;
+        }
+        if told.replace(joined) != Some(joined) {
+            console.note(format!("waiting: {joined} of {nodes} nodes have joined"));
+        }
+        tokio::time::sleep(Duration::from_millis(250)).await;
+    }
+    client.init_catalogue().await?;
     console.answer(&json!({}), "The cluster takes work.");
     Ok(())
 }

@@ -55,6 +55,7 @@ class Head:
                 threading.Thread(target=self.listen, args=(self.lines[-1],), daemon=True).start()
             while sum(node["state"] == "up" for node in self.client.ask("status")["nodes"]) < self.plan.nodes:
                 self.pause()
+            self.client.found_cluster()
             self.run_night()
         except (RuntimeError, OSError, subprocess.TimeoutExpired) as error:
             self.record["errors"].append(str(error))

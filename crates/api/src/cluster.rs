@@ -8,6 +8,10 @@ use crate::BatchId;
 /// How many batches [`Losses`] lists.
 pub const MAX_BATCHES_IN_LOSSES: usize = 100;
 
+/// What a leader beyond loopback waits for while its catalogue is blank.
+pub const AWAITS_INIT: &str = "the catalogue is blank: if this cluster is new, run `phantom catalogue init` once; if its \
+    coordinator has lost its disk, start the old nodes instead, which give the catalogue back";
+
 /// The cluster as its leading coordinator sees it.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 pub struct Status {

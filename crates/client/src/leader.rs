@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use phantom_api::ErrorKind::{Busy, Invalid, NotFound, NotLeader, Unauthenticated, Unavailable};
-use phantom_api::{COMMAND_HEADER, DOUBT_HEADER, Doubt, Error, MOMENT_HEADER, Moment, Result};
+use phantom_api::{AWAITS_INIT, COMMAND_HEADER, DOUBT_HEADER, Doubt, Error, MOMENT_HEADER, Moment, Result};
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, RequestBuilder, Url};
 use tokio::time::{Instant, sleep};
@@ -42,6 +42,8 @@ struct Known {
     /// The coordinator that last said that it leads, until a request to it fails.
     leader: Option<String>,
     ever_answered: bool,
+    /// Until it has been called.
+    notify: Option<fn(&str)>,
 }
 
 /// What the tries of one command share.
@@ -100,8 +102,12 @@ impl Coordinators {
         let authorization =
             header.transpose().map_err(|_| Unauthenticated.because("the token is malformed"))?;
         let urls = address.urls.iter().map(|url| url.trim_end_matches('/').to_owned()).collect();
-        let known = Known { urls, leader: None, ever_answered: false };
+        let known = Known { urls, leader: None, ever_answered: false, notify: None };
         Ok(Self { http, authorization, known: Mutex::new(known) })
+    }
+
+    pub fn set_notify(&self, notify: fn(&str)) {
+        self.known.lock().notify = Some(notify);
     }
 
     /// Adds coordinators to turn to.
@@ -170,6 +176,9 @@ impl Coordinators {
                     }
                 }
             };
+            if let Some(notify) = self.known.lock().notify.take_if(|_| failure.message == AWAITS_INIT) {
+                notify(&failure.message);
+            }
             // The first try may have made progress for any time before it failed.
             let time_at_work = *time_at_work.get_or_insert(start.elapsed().saturating_sub(ANSWER_TIMEOUT));
             self.give_up_if_overdue(start.elapsed() - time_at_work, failure)?;

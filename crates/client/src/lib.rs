@@ -49,6 +49,12 @@ impl Client {
             nodes: blobs::Nodes::new(http),
         })
     }
+
+    /// Has the first call that waits for the operator `notify` the user of what must be done.
+    pub fn notifying(self, notify: fn(&str)) -> Self {
+        self.coordinators.set_notify(notify);
+        self
+    }
 }
 
 /// A key for a command, a load or a submission, which makes it safe to repeat.

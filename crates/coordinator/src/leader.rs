@@ -505,7 +505,7 @@ impl Leadership {
             warn!(reason = history.err().map(|error| error.message), "no node has given the catalogue back");
             return Ok(());
         }
-        if may_disown && self.state.lock().cluster.history().awaits_a_tail() {
+        if self.state.lock().cluster.history().awaits_a_tail() {
             let reason = history.err().map(|error| error.message);
             warn!(
                 reason,
@@ -522,6 +522,12 @@ impl Leadership {
 /// Has a request draw a stamp if it succeeds.
 pub fn stamped<T>(request: impl FnOnce(&mut Cluster) -> Result<T>) -> impl FnOnce(&mut Cluster) -> Result<T> {
     |cluster| request(cluster).inspect(|_| cluster.stamp())
+}
+
+/// A request that only has the keepers try their disks.
+fn bare_stamp(cluster: &mut Cluster) -> Result<()> {
+    cluster.stamp_without_use();
+    Ok(())
 }
 
 fn note_of(content: Content) -> Note {

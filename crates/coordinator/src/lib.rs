@@ -116,8 +116,8 @@ pub struct Config {
     pub longest_absence: Duration,
     /// How long a blank catalogue waits for the running nodes of a lost one, however many new nodes have joined.
     pub founding_wait: Duration,
-    /// Whether other hosts can reach it, whose nodes may boot at any time. A blank catalogue then takes no stranger for a stray, and
-    /// no single rack for a new cluster.
+    /// Whether other hosts can reach it, whose nodes may boot at any time. A blank catalogue then founds a cluster only on the
+    /// operator's word.
     pub is_beyond_loopback: bool,
     /// The operator's word that the loss for which a restore or a leader has named this term is given up.
     pub abandoned_term: u64,

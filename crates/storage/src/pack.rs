@@ -76,10 +76,10 @@ impl PackId {
         format!("{:08}.draft", self.0)
     }
 
-    /// Whether this is exactly the name of some pack's draft.
-    pub fn is_draft_file(name: &str) -> bool {
-        let number = name.strip_suffix(".draft").and_then(|number| number.parse().ok());
-        number.is_some_and(|number| Self(number).draft_file() == name)
+    /// The pack whose draft has exactly this name.
+    pub fn of_draft_file(name: &str) -> Option<Self> {
+        let pack = Self(name.strip_suffix(".draft")?.parse().ok()?);
+        (pack.draft_file() == name).then_some(pack)
     }
 
     /// Whether a file has its name.

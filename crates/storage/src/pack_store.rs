@@ -24,6 +24,8 @@ use crate::{BlobId, Disk, Error, Extent, Kind, Object, Result, Slice, values};
 
 /// Packs whose numbers differ by so many wait for each other's tables.
 const TABLE_TURNS: usize = 64;
+/// No process makes and deletes so many packs after the last one that it keeps.
+const MOST_NUMBERS_UNUSED: u64 = 1_000_000;
 
 pub(crate) struct PackStore {
     pub disk: Arc<dyn Disk>,
@@ -67,15 +69,18 @@ fn group_of(id: BlobId) -> Object {
 }
 
 /// Whether a file is one that a node may leave unfinished. The folder may hold other drafts, which are not ours to delete.
-fn is_own_draft(name: &str) -> bool {
-    name == PROBE_FILE || PackId::is_draft_file(name) || scratch::is_spill_file(name)
+/// A draft is numbered on from the `last` pack.
+fn is_own_draft(name: &str, last: Option<PackId>) -> bool {
+    let is_in_reach =
+        |draft: PackId| draft.0.saturating_sub(last.map_or(0, |pack| pack.0)) < MOST_NUMBERS_UNUSED;
+    name == PROBE_FILE || PackId::of_draft_file(name).is_some_and(is_in_reach) || scratch::is_spill_file(name)
 }
 
 /// Fails if no node has used the folder, and yet a file in it is named like a draft. A start would delete that.
 pub(crate) fn check_for_lookalikes(disk: &dyn Disk) -> Result<()> {
     let names = disk.list()?;
     let is_used = names.iter().any(|name| name == values::FILE || PackId::of_file(name).is_some());
-    match names.iter().find(|name| !is_used && is_own_draft(name)) {
+    match names.iter().find(|name| !is_used && is_own_draft(name, None)) {
         None => Ok(()),
         Some(name) => Err(Error::Unsupported(format!(
             "no node has used this folder, but {name} in it is named like a file that a node deletes; nothing \
@@ -88,11 +93,11 @@ impl PackStore {
     /// Indexes the packs on the disk, and deletes unfinished drafts.
     pub fn open(disk: Arc<dyn Disk>) -> io::Result<Self> {
         let names = disk.list()?;
-        for leftover in names.iter().filter(|name| is_own_draft(name)) {
-            disk.remove(leftover)?;
-        }
         let mut packs: Vec<_> = names.iter().filter_map(|name| PackId::of_file(name)).collect();
         packs.sort();
+        for leftover in names.iter().filter(|name| is_own_draft(name, packs.last().copied())) {
+            disk.remove(leftover)?;
+        }
         let pack_store = Self {
             disk: disk.clone(),
             index: Mutex::default(),

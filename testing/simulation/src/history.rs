@@ -453,6 +453,32 @@ pub fn only_witness_of_an_unanswered_batch_is_away(seed: u64) -> Result<Option<V
     names_of_jobs(&mut client).map(Some)
 }
 
+/// The only node that knows of a forgotten write returns after the cluster has gone on, while most others are away for a time. Returns
+/// the jobs that are there in the end.
+pub fn witness_returns_while_most_are_away(seed: u64) -> Result<Vec<String>> {
+    let mut client = with_a_result(seed, 5, |_| {})?;
+    client.wait(Duration::from_secs(1))?;
+    let old = client.world.backend.lock().memory.copy();
+    let old_disks = Vec::from_iter(client.world.disks[1..].iter().map(|disk| disk.after_power_loss(0)));
+    submit(&mut client, "forgotten")?;
+    client.wait(Duration::from_secs(1))?;
+
+    let world = &mut client.world;
+    world.backend.lock().memory = old;
+    world.hosts().for_each(|host| world.cut_power(host));
+    world.disks.splice(1.., old_disks);
+    world.disks[0].remove("tail")?;
+    world.disks[0].sync()?;
+    world.hosts().skip(1).for_each(|host| world.start(host));
+    submit(&mut client, "later")?;
+    (2..5).for_each(|node| client.world.kill(node));
+    client.world.start(0);
+    client.wait(10 * FAILURE_TIMEOUT)?;
+    (2..5).for_each(|node| client.world.start(node));
+    client.wait(10 * FAILURE_TIMEOUT)?;
+    names_of_jobs(&mut client)
+}
+
 /// Has the store forget a batch that is in some keeper's tail and whose stamp no node has, and loses the tails. Returns the jobs that
 /// are there once another batch has been taken.
 pub fn keeper_names_a_write_that_it_cannot_give(seed: u64) -> Result<Vec<String>> {

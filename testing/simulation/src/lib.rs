@@ -85,7 +85,7 @@ pub use history::{
     store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
     store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    tails_are_slow_to_fetch, wrong_clocks,
+    tails_are_slow_to_fetch, witness_returns_while_most_are_away, wrong_clocks,
 };
 pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
 pub use large::{batch_across_a_wide_cut, layouts_outlive_a_leader};

@@ -78,6 +78,7 @@ class Machines(Client):
             worker.start_phantom("node", *join, "--threads", 1, *flags)
         until("a leader", self.leader)
         until("the nodes", lambda: sum(node["state"] == "up" for node in self.nodes()) == workers)
+        self.run("catalogue", "init")
 
     def leader(self) -> Machine | None:
         for head in self.heads:

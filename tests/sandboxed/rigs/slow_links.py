@@ -40,6 +40,7 @@ class LinkedCluster(Client):
             join = ["--join", f"{self.head.address}:7401", "--port", NODE_PORT]
             worker.start_phantom("node", *join, "--threads", 1, "--memory", "1GiB")
         until("the nodes", lambda: self._nodes_up() == workers, seconds=120, step=0.5)
+        self.run("catalogue", "init")
 
     @contextmanager
     def throttled_workers(self, mbit: int) -> Iterator[None]:

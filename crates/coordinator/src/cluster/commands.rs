@@ -65,7 +65,7 @@ impl Cluster {
     pub fn settle(&mut self, ticket: &Ticket, outcome: Result<()>) {
         let may_write = self.check(Access::Write).is_ok() && !self.tables.room.is_exhausted;
         if self.add_receipt(ticket, outcome.map(|()| String::new()), may_write) {
-            self.stamp();
+            self.stamp_without_use();
         }
     }
 

@@ -25,7 +25,7 @@ impl Cluster {
             return self.note_stored_splits(run, splits, holders);
         }
         if let Event::Unsound(holder, object) = &event {
-            return self.note_unsound_copy(holder, *object);
+            return self.note_unsound_copy(run, holder, *object);
         }
         let Some(event) = self.unless_held(run, node, event) else { return };
         // A disk's fault counts even if its run has been stopped: another member may have been quicker to report the

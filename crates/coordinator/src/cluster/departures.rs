@@ -6,6 +6,7 @@ use phantom_protocol::NodeHello;
 use tracing::warn;
 
 use super::Cluster;
+use crate::history::Custody;
 use crate::ids::NodeId;
 use crate::membership::Standing;
 use crate::tables::records::Departure;
@@ -17,6 +18,7 @@ impl Cluster {
         match (roster.named(name), roster.departure_of(name)) {
             (Some(node), _) if roster.session_of(node).is_some() => {
                 self.check_others_can_hold(node)?;
+                self.check_folders_are_known(node)?;
                 if roster.standing(node) == Standing::Unheard {
                     self.check_copies_are_rebuilt(name)?;
                 }
@@ -82,6 +84,19 @@ impl Cluster {
         Err(ErrorKind::Refused.because(reason))
     }
 
+    fn check_folders_are_known(&self, node: NodeId) -> Result<()> {
+        let roster = self.members.roster();
+        if roster.is_draining(node) || !self.may_have_left_unlisted_data(node) {
+            return Ok(());
+        }
+        let name = &roster.process(node).id;
+        Err(ErrorKind::Refused.because(format!(
+            "{name} has had another folder, which may hold the only copy of something that is kept for a newer backup, or \
+             for a record that is set aside; stop it and use `phantom give-up`, or first give that data up with \
+             `--abandon-term` (docs/backup.md)"
+        )))
+    }
+
     /// Until the copies of a node that is down have been rebuilt from the others, nobody knows that those are sound.
     fn check_copies_are_rebuilt(&self, name: &str) -> Result<()> {
         if !self.replication.is_all_durable(&self.members) {
@@ -97,7 +112,15 @@ impl Cluster {
                  `--abandon-term` (docs/backup.md)"
             )));
         }
-        Ok(())
+        let kind = match self.custody {
+            Custody::Whole => return Ok(()),
+            Custody::Awaited => ErrorKind::Unavailable,
+            Custody::Lacking => ErrorKind::Refused,
+        };
+        Err(kind.because(format!(
+            "{name} is down and may hold the nodes' only copy of the catalogue; another needs room for one, outside the \
+             coordinator's machine and rack"
+        )))
     }
 
     /// Whether a node may have the last copy of something that the catalogue does not list. Nothing would then seem to be missing,
@@ -106,10 +129,25 @@ impl Cluster {
         !self.tables.lists_everything() && self.members.has_unseen_disk(name)
     }
 
+    /// The same of a folder for which it has a stand-in.
+    fn may_have_left_unlisted_data(&self, node: NodeId) -> bool {
+        !self.tables.lists_everything() && self.members.roster().has_unseen_folder(node)
+    }
+
+    /// Records which of the nodes that are down have had their votes and their copies taken over.
+    pub(super) fn record_replaced_nodes(&mut self) {
+        let mut replaced = self.members.unreplaced_nodes();
+        replaced.retain(|&node| !self.history.depends_on(&self.members.roster().process(node).id));
+        let can_go_on = self.members.too_few_machines().is_none() && !self.tables.room.is_exhausted;
+        if !replaced.is_empty() && can_go_on && self.has_all_known_copies() {
+            replaced.into_iter().for_each(|node| self.members.record_replacement(node, &mut self.cx));
+        }
+    }
+
     /// Retires each node that is to leave, and has no duty left.
     pub(super) fn retire_nodes(&mut self) {
-        if self.members.has_stand_ins() && self.has_all_copies() {
-            self.members.accept_stand_ins(&mut self.cx);
+        if self.members.has_stand_ins() && self.has_all_known_copies() {
+            self.members.accept_stand_ins(self.tables.lists_everything(), &mut self.cx);
         }
         let mut free = self.members.leaving_nodes();
         free.retain(|&node| !self.has_duty(node));
@@ -127,16 +165,16 @@ impl Cluster {
     /// How a node without a duty leaves, unless it must wait. It is drained only if all that it has ever held is elsewhere.
     fn way_out(&self, node: NodeId, is_all_durable: bool) -> Option<Departure> {
         let Self { members, replication, .. } = self;
-        let may_hold_unlisted_data = members.roster().has_stand_in(node) && !self.tables.lists_everything();
         if members.has_shown_all(node)
             || members.is_merely_forgotten(node)
-            || (is_all_durable && !may_hold_unlisted_data)
+            || (is_all_durable && !self.may_have_left_unlisted_data(node))
         {
             return Some(Departure::Drained);
         }
         // It may hold whatever lacks a copy. If neither it nor repair will bring that, the operator is told to keep its disk.
-        let is_beyond_repair =
-            is_all_durable || (replication.is_anything_missing() && !replication.is_rebuilding(members));
+        let is_anything_missing =
+            replication.is_anything_missing() || replication.is_anything_unlisted_missing();
+        let is_beyond_repair = is_all_durable || (is_anything_missing && !replication.is_rebuilding(members));
         (members.will_show_no_more(node) && is_beyond_repair).then_some(Departure::Withholding)
     }
 
@@ -158,6 +196,11 @@ impl Cluster {
         // One that is cut off cannot have the others read their copies back, and so never drops its own.
         let has_copies = roster.standing(node).cut_from().is_none() && self.replication.depends_on(node);
         let is_at_work = self.runs.attempts().any(|attempt| attempt.nodes().contains(&node));
-        has_copies || is_at_work || self.history.depends_on(name) || self.may_hold_unlisted_data(name)
+        let may_have_catalogue = self.custody != Custody::Whole && !roster.process(node).spot;
+        has_copies
+            || is_at_work
+            || may_have_catalogue
+            || self.history.depends_on(name)
+            || self.may_hold_unlisted_data(name)
     }
 }

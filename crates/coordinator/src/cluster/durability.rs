@@ -12,6 +12,7 @@ use phantom_storage::Object;
 use tracing::{info, warn};
 
 use super::Cluster;
+use crate::history::Custody;
 use crate::ids::NodeId;
 use crate::runs::{Attempt, Durable, Work};
 use crate::tables::bytes_of_write;
@@ -46,6 +47,11 @@ impl Cluster {
             return self.store_again(run);
         };
         match attempt.work.clone() {
+            Work::Load(key) if self.needs_unchecked_copy(&key) => {
+                info!(%run, "a load needs copies that nobody has read back, so that is done first");
+                self.loads.get_mut(&key).has_checked_again = true;
+                self.store_again(run);
+            }
             Work::Load(key) => self.commit_load(run, &key, &durable),
             Work::Pass(id) => self.commit_stored(run, id, attempt.is_complete(), &durable),
             Work::Sum(id) => self.commit_sum(run, id, &durable),
@@ -77,9 +83,12 @@ impl Cluster {
     pub(super) fn announce_readiness(&mut self) {
         let may_be_lost = self.history.may_yet_hear_strangers(&self.tables.root, self.cx.now());
         if !may_be_lost && self.check_not_lost().is_ok() {
-            let Self { members, replication, cx, .. } = self;
+            let Self { members, replication, history, custody, cx, .. } = self;
             let is_missing = || replication.is_anything_missing();
-            members.announce_readiness(|members| replication.is_rebuilding(members), is_missing, cx);
+            let is_rebuilding =
+                |members: &_| *custody == Custody::Awaited || replication.is_rebuilding(members);
+            let has_history = |node: &str| *custody == Custody::Whole && history.counts_on(node);
+            members.announce_readiness(is_rebuilding, is_missing, has_history, cx);
         }
     }
 

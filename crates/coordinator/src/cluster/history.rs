@@ -10,8 +10,8 @@ use phantom_catalogue::Change;
 use phantom_protocol::{ClusterId, Milestones, NodeHello, Order, RunId};
 use tracing::warn;
 
-use super::Cluster;
-use crate::history::{Attendee, History};
+use super::{Cluster, REVIEW};
+use crate::history::{Attendee, Custody, History};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::Roster;
 use crate::queries::losses;
@@ -68,6 +68,21 @@ impl Cluster {
         }
     }
 
+    /// Sets what the keepers could give back.
+    pub fn note_custody(&mut self, custody: Custody) {
+        self.custody = custody;
+    }
+
+    /// Whether machines are being replaced, and the catalogue has yet to follow. A new leader sends every keeper a base, but that
+    /// alone does not show that the last one is gone.
+    pub(super) fn lacks_copy_of_catalogue(&self) -> bool {
+        let roster = self.members.roster();
+        let is_affected = |node| {
+            roster.awaits_repair(node) || (self.custody == Custody::Lacking && roster.is_draining(node))
+        };
+        self.custody != Custody::Whole && roster.up().any(is_affected)
+    }
+
     /// Fails unless the keepers can take so many `bytes`.
     pub fn check_room_in_tails(&self, bytes: u64) -> Result<()> {
         if bytes <= self.room_in_tails { Ok(()) } else { Err(no_room_in_tails()) }
@@ -110,6 +125,11 @@ impl Cluster {
         if self.history.is_sound() {
             self.tables.root.note_use(&self.cx);
         }
+        self.stamp_without_use();
+    }
+
+    /// The same for a write that gives no client anything, and so leaves a blank catalogue free to give way to a lost one.
+    pub fn stamp_without_use(&mut self) {
         self.history.stamp(&mut self.tables.root, &mut self.cx);
     }
 
@@ -149,6 +169,9 @@ impl Cluster {
     pub fn init_catalogue(&mut self) -> Result<()> {
         self.check_history()?;
         self.check_not_lost()?;
+        if self.history.is_founding() {
+            return Err(ErrorKind::Unavailable.because("the nodes of an older cluster may be about to call"));
+        }
         if self.members.roster().up().next().is_none() {
             return self.check(Access::Write);
         }
@@ -248,12 +271,28 @@ impl Cluster {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
         if self.cx.writes_an_end() {
-            self.members.record_unheard_folders(self.tables.root.stamps().last_end, &mut self.cx);
-            self.tables.root.note_end(&mut self.cx);
+            self.note_end();
         }
         if self.unstamped.0 != self.history.visible() {
             self.unstamped = (self.history.visible(), 0);
         }
+    }
+
+    /// Draws a stamp soon after repair has given a node copies, by which an earlier image of its folder is known to lack them.
+    pub(super) fn date_repaired_folders(&mut self) {
+        let (is_undated, dated_at) = self.repaired;
+        let may_write = self.history.doubt().is_none() && !self.tables.room.is_exhausted;
+        if is_undated && may_write && self.cx.now() >= dated_at + REVIEW {
+            self.repaired = (false, self.cx.now());
+            self.history.date_folders(&mut self.tables.root, &mut self.cx);
+            self.note_end();
+        }
+    }
+
+    /// Notes that a folder without the latest stamp may lack something.
+    fn note_end(&mut self) {
+        self.members.record_unheard_folders(self.tables.root.stamps().last_end, &mut self.cx);
+        self.tables.root.note_end(&mut self.cx);
     }
 }
 

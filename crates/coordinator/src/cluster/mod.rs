@@ -85,7 +85,7 @@ use crate::Config;
 use crate::activity::Activity;
 use crate::admission::rehearse;
 use crate::context::{Context, Effects};
-use crate::history::{History, Setting};
+use crate::history::{Custody, History, Setting};
 use crate::membership::{Coordinators, Membership, Need};
 use crate::permits::Permits;
 use crate::replication::Replication;
@@ -138,6 +138,9 @@ pub struct Cluster {
     unstamped: (Option<RunId>, usize),
     /// How many bytes of new work the keepers can take.
     room_in_tails: u64,
+    custody: Custody,
+    /// Whether repair has given a node copies since the folders were last [dated](Self::date_repaired_folders), and when that was.
+    repaired: (bool, Duration),
     /// The stamp of the [large write](Self::awaits_large_write) for which new work waits.
     large_write: Option<RunId>,
     /// Whether a node has listed garbage while there was doubt about the catalogue.
@@ -194,6 +197,8 @@ impl Cluster {
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
             room_in_tails: u64::MAX,
+            custody: Custody::Whole,
+            repaired: (false, now),
             large_write: None,
             has_spared_garbage: false,
             is_epoch_overdue: false,
@@ -228,7 +233,8 @@ impl Cluster {
             drained: self.members.roster().former(&[Departure::Drained]),
             given_up: self.members.roster().former(&[Departure::GivenUp, Departure::Withholding]),
             coordinators: self.coordinators.statuses(),
-            under_replicated: self.replication.under_replicated(&self.members),
+            under_replicated: self.replication.under_replicated(&self.members)
+                + u64::from(self.lacks_copy_of_catalogue()),
             racks_with_both_copies: self.replication.racks_with_both_copies(&self.members),
             epoch: self.members.epoch().0,
             set_aside: self.tables.set_aside.report(),
@@ -242,7 +248,7 @@ impl Cluster {
     /// Whether clients can be answered. Before the nodes are back, every output would look lost.
     pub fn is_assembled(&self) -> bool {
         let has_waited = self.members.is_assembled() && !self.members.may_follow_another(&self.coordinators);
-        let is_founding = self.history.is_founding();
+        let is_founding = self.history.is_founding() && !self.history.awaits_init();
         (has_waited && !is_founding) || self.members.roster().count() == 0
     }
 
@@ -285,6 +291,7 @@ impl Cluster {
         self.save_ahead_of_faults();
         self.release_leaving_nodes();
         self.announce_readiness();
+        self.date_repaired_folders();
         self.drop_vacated_layouts();
         self.members.review_health(&mut self.cx);
         if now >= self.reviewed_at + REVIEW {
@@ -302,6 +309,7 @@ impl Cluster {
             }
             self.release_idle_splits();
             self.write_off_lost_origins();
+            self.record_replaced_nodes();
             self.dependants.wake_stranded();
             self.ask_again_for_checkpoints();
             self.exports.forget_old_outcomes(now);

@@ -136,6 +136,9 @@ impl Cluster {
         if self.members.roster().awaits_repair(node) && self.history.is_sound() {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
         }
+        if self.members.roster().has_stand_in(node) {
+            self.replication.note_stand_in(node);
+        }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());
         self.tables.root.report_forgotten(&hello.process.id, self.replication.unlisted(&hello.stock));

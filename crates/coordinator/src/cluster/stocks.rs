@@ -19,7 +19,9 @@ impl Cluster {
 
     pub(super) fn on_repair_done(&mut self, node: NodeId, stock: &Stock, fault: Option<Fault>) {
         self.members.note_withholding(node, stock.is_withholding);
+        let has_fetched = self.replication.is_fetching(node);
         let fault = self.replication.finish_task(node, stock, fault, &mut self.cx);
+        self.repaired.0 |= has_fetched && fault.is_none();
         self.members.note_danger(node, stock.is_endangered);
         self.reconcile_standings();
         self.sweep(node, stock);
@@ -47,10 +49,13 @@ impl Cluster {
         }
     }
 
-    pub(super) fn has_all_copies(&self) -> bool {
+    fn has_all_copies(&self) -> bool {
+        self.tables.lists_everything() && self.has_all_known_copies()
+    }
+
+    pub(super) fn has_all_known_copies(&self) -> bool {
         self.members.is_assembled()
             && self.members.doubt_about_catalogue().is_none()
-            && self.tables.lists_everything()
             && self.replication.is_all_durable(&self.members)
     }
 

@@ -4,9 +4,9 @@
 //! But half of them have consented to the first change, and so have a later [`Roll`] than the catalogue. A leader that is shown one
 //! cannot tell who has voted since. If it has users' tokens or grants, it waits for as many nodes as the latest roll counts.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
-use phantom_protocol::{NodeHello, Roll};
+use phantom_protocol::{NodeHello, Roll, RunId};
 
 use super::History;
 use crate::tables::Root;
@@ -20,15 +20,16 @@ pub struct Census {
     shown: Roll,
     /// Whether that is later than the roll of a catalogue which has just been restored.
     is_outdated: bool,
-    /// The nodes that have called, and that a roll may count.
-    callers: BTreeSet<String>,
+    /// The nodes that have called, and that a roll may count, each with the latest drain that it knows of.
+    callers: BTreeMap<String, Option<RunId>>,
 }
 
 impl Census {
-    /// How many more nodes must call.
+    /// How many more nodes must call. One that has missed a drain may be the drained one, which no later roll counts.
     pub fn awaited(&self) -> usize {
         let needed = if self.is_outdated && self.gives_rights { self.shown.nodes() as usize } else { 0 };
-        needed.saturating_sub(self.callers.len())
+        let latest_drain = self.callers.values().max();
+        needed.saturating_sub(self.callers.values().filter(|&drain| Some(drain) == latest_drain).count())
     }
 
     /// Gives the catalogue a later roll than any that is known.
@@ -57,7 +58,7 @@ impl History {
     pub(super) fn count_caller(&mut self, hello: &NodeHello, root: &Root) {
         let node = &hello.process.id;
         if self.is_unproven() && hello.stamp.is_some() && !hello.process.spot && hello.drained_at.is_none() {
-            self.census.callers.insert(node.clone());
+            self.census.callers.insert(node.clone(), hello.milestones.drain);
         }
         self.census.shown = self.census.shown.max(hello.milestones.roll);
         self.census.is_outdated = root.is_stamp_due() && self.census.shown > root.milestones().roll;

@@ -20,6 +20,7 @@ use phantom_api::Process;
 use phantom_catalogue::{Base, BasePart, Stretch, Tail};
 use phantom_protocol::RunId;
 
+pub use self::room::Custody;
 use self::room::{Exposure, Holding, Place};
 use crate::ids::SessionId;
 use crate::tables::records::Voter;

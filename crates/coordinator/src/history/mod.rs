@@ -38,14 +38,14 @@ use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use bytes::Bytes;
-use phantom_api::{ErrorKind, Process, Result};
+use phantom_api::{AWAITS_INIT, ErrorKind, Process, Result};
 use phantom_catalogue::{Change, Contents};
 use phantom_protocol::{Order, RunId};
 use phantom_transport::Address;
 use tracing::{info, warn};
 
 use self::census::Census;
-pub use self::keepers::{Content, Part};
+pub use self::keepers::{Content, Custody, Part};
 pub use self::pending::{Condition, Pending, Scope};
 pub use self::proof::TIME_TO_CALL;
 use self::quorum::Quorum;
@@ -153,8 +153,8 @@ pub struct History {
     is_recovering: bool,
     /// Whether it has confirmed nothing, and the running nodes of another have not had the time to call.
     is_founding: bool,
-    /// The rack of all its nodes, while it has confirmed nothing and so may have been lost with that rack.
-    lone_rack: Option<String>,
+    /// Whether it has confirmed nothing, and may be that of a cluster whose machines have yet to boot.
+    awaits_init: bool,
     /// Its [`HOME`] and its [`LOCK`] when this leader took over.
     last_home: Option<Bytes>,
     last_lock: Option<String>,
@@ -199,6 +199,11 @@ impl History {
     /// Whether this node may not leave yet. Once a list of voters without it is acknowledged, other keepers have taken its place too.
     pub fn depends_on(&self, node: &str) -> bool {
         !self.quorum.is_list_acknowledged() || self.quorum.sets().iter().any(|set| set.get(node).is_some())
+    }
+
+    /// Whether a node has written down a stamp since it joined, and has its vote.
+    pub fn counts_on(&self, node: &str) -> bool {
+        self.turnout.has_caught_up(node) && self.quorum.sets().iter().all(|set| set.get(node).is_some())
     }
 
     /// Fails for good once a node has shown that the catalogue has gone back.
@@ -298,6 +303,10 @@ impl History {
             cx.write(record.put());
             record
         });
+        let awaits_init = setting.is_beyond_loopback && !is_used;
+        if awaits_init {
+            warn!(reason = AWAITS_INIT, "the leader waits");
+        }
         let mut history = Self {
             standing: Standing::Unproven(BTreeMap::new()),
             quorum: Quorum::new(listed, root.latest_stamp()),
@@ -310,7 +319,7 @@ impl History {
             setting,
             is_shared: false,
             is_founding: false,
-            lone_rack: None,
+            awaits_init,
             is_recovering: contents.contains_key(RECOVERING),
             last_home: contents.get(HOME).cloned(),
             took_over_at: cx.now(),
@@ -384,6 +393,12 @@ impl History {
         }
     }
 
+    /// Draws a stamp that only dates the nodes' folders. No answer waits for it.
+    pub fn date_folders(&mut self, root: &mut Root, cx: &mut Context) {
+        root.draw_stamp(cx);
+        self.turnout.send_stamp(|_| true, root, cx);
+    }
+
     /// Renews the nodes' leases, and has those that are behind try their disks again.
     pub fn renew(&self, root: &Root, cx: &mut Context) {
         if self.is_sound() {
@@ -405,9 +420,7 @@ impl History {
         self.turnout.review(up, cx.now(), PATIENCE, self.setting.failure_timeout);
         self.is_founding = root.milestones().first_use.is_none()
             && cx.now() < self.took_over_at + self.setting.founding_wait;
-        let may_be_lost =
-            self.setting.is_beyond_loopback && root.milestones().first_use.is_none() && self.is_unproven();
-        self.lone_rack = may_be_lost.then(|| self.only_rack()).flatten();
+        self.awaits_init &= root.milestones().first_use.is_none();
         if let Standing::Unproven(testimonies) = &self.standing
             && are_back
             && !self.may_yet_hear_strangers(root, cx.now())
@@ -442,6 +455,9 @@ impl History {
         self.check()?;
         if self.doubt.is_none() {
             return Ok(());
+        }
+        if self.awaits_init {
+            return Err(ErrorKind::Refused.because(AWAITS_INIT));
         }
         let voters = self.turnout.eligible();
         if voters.is_empty() {

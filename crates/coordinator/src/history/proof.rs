@@ -3,13 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use phantom_api::{ErrorKind, Result};
+use phantom_api::{AWAITS_INIT, ErrorKind, Result};
 use phantom_protocol::{NodeHello, RunId, Term};
 
 use super::voters::Testimony;
 use super::{Evidence, History, Loss, Standing};
 use crate::tables::Root;
-use crate::tables::records::Voter;
 
 /// A new leader takes a lease to end this much sooner, for the time that the greeting took.
 const LEASE_MARGIN: Duration = Duration::from_secs(1);
@@ -56,11 +55,11 @@ impl History {
     /// Fails while nodes of another cluster show that this catalogue has taken the place of theirs.
     pub fn check_not_lost(&self, root: &Root, lists_nothing: bool) -> Result<()> {
         let strangers = self.strangers.machines();
-        let is_outnumbered = strangers > 0 && self.own_machines() < strangers.max(self.setting.copies);
-        let is_younger =
-            self.strangers.are_older_than(root.milestones().first_use, self.setting.is_beyond_loopback);
+        let is_outnumbered = self.own_machines() < strangers.max(self.setting.copies);
+        let is_theirs = strangers > 0 && (self.awaits_init || is_outnumbered);
+        let is_younger = self.strangers.are_older_than(root.milestones().first_use);
         let state = match lists_nothing {
-            true if is_outnumbered || is_younger => "is blank, and the nodes that call belong to another",
+            true if is_theirs || is_younger => "is blank, and the nodes that call belong to another",
             false if is_younger => {
                 "may have taken the place of a lost one, since nodes of an older cluster call"
             }
@@ -74,18 +73,8 @@ impl History {
 
     /// How many machines vote, or are up and could.
     pub(super) fn own_machines(&self) -> usize {
-        self.own(|voter| voter.machine).len()
-    }
-
-    /// The rack of those machines, if they all name the same.
-    pub(super) fn only_rack(&self) -> Option<String> {
-        let mut racks = self.own(|voter| voter.rack);
-        racks.pop_first().flatten().filter(|_| racks.is_empty())
-    }
-
-    fn own<T: Ord>(&self, label: impl Fn(Voter) -> T) -> BTreeSet<T> {
         let voters = self.quorum.sets().iter().flat_map(|set| set.iter()).cloned();
-        voters.chain(self.turnout.eligible()).map(label).collect()
+        BTreeSet::from_iter(voters.chain(self.turnout.eligible()).map(|voter| voter.machine)).len()
     }
 
     /// Checks that the stamp which a calling node remembers is one that the catalogue drew, and counts its word if so.
@@ -161,19 +150,24 @@ impl History {
         sets.iter().all(|set| set.rule_out_a_loss(testimonies, |machine| self.may_be_old(machine)))
     }
 
-    /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and the nodes of its
-    /// machine or its rack may have been lost with it.
+    /// Whether it is too soon to found a cluster. A catalogue that has been lost altogether looks like a new one, and any of the
+    /// machines may have been lost with it. No time is long enough for other hosts to boot.
     pub fn may_yet_hear_strangers(&self, root: &Root, now: Duration) -> bool {
-        self.is_founding
-            || self.lone_rack.is_some()
+        self.awaits_init
+            || self.is_founding
             || (root.milestones().first_use.is_none()
                 && self.own_machines() < self.setting.copies
                 && now < self.took_over_at + self.setting.failure_timeout + TIME_TO_CALL)
     }
 
-    /// Whether that is so however many machines have joined, as of the last review.
+    /// Whether the running nodes of a lost catalogue have not had the time to call, as of the last review.
     pub fn is_founding(&self) -> bool {
         self.is_founding
+    }
+
+    /// Whether only the operator can tell that the cluster is new.
+    pub fn awaits_init(&self) -> bool {
+        self.awaits_init
     }
 
     /// Whether a machine that has restarted may have an old disk while the store has one too.
@@ -197,13 +191,10 @@ impl History {
         };
         match &self.standing {
             Standing::GoneBack(loss) => Some(loss.reason()),
+            _ if self.awaits_init => Some(AWAITS_INIT.into()),
             _ if self.own_machines() == 0 => Some(
                 "too few machines are up: none has shown that this catalogue has not taken the place of a lost one".into(),
             ),
-            Standing::Unproven(_) if let Some(rack) = &self.lone_rack => Some(format!(
-                "the catalogue is blank, and may have been lost with the rack {rack}, since no node of another has called: start \
-                 those; if this is a new cluster that has no other rack, run `phantom catalogue init`"
-            )),
             Standing::Unproven(testimonies) if self.is_proven(testimonies) => {
                 Some("this leader is new, and is waiting for the nodes to find it".into())
             }

@@ -1,7 +1,8 @@
 //! Nodes of another cluster, and what they say of this catalogue.
 //!
-//! A catalogue that has been lost altogether looks like a new cluster's, except that the nodes which call belong to another. One such
-//! machine may be a stray. Where they are most of all that call, or several are of an older cluster, it is the catalogue that is wrong.
+//! A catalogue that has been lost altogether looks like a new cluster's, except that the nodes which call belong to another. On loopback,
+//! or once the operator has called the cluster new, one such machine may be a stray.
+//! Where they are most of all that call, or several are of an older cluster, it is the catalogue that is wrong.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -65,12 +66,11 @@ impl Strangers {
     }
 
     /// Whether several machines are of one cluster that was in use before this one's `first_use`. If there has been none, one
-    /// machine will do that has outlived its leader, or any if machines `may_reboot` without the coordinator's.
-    pub fn are_older_than(&self, first_use: Option<u64>, may_reboot: bool) -> bool {
+    /// machine will do that has outlived its leader.
+    pub fn are_older_than(&self, first_use: Option<u64>) -> bool {
         let is_older = |it: &Stranger| it.first_use.is_some_and(|its| first_use.is_none_or(|own| its < own));
         self.largest_cluster(is_older).is_some_and(|(_, machines)| machines > 1)
-            || (first_use.is_none()
-                && self.0.values().any(|it| (may_reboot || it.has_been_led) && is_older(it)))
+            || (first_use.is_none() && self.0.values().any(|it| it.has_been_led && is_older(it)))
     }
 
     /// The cluster of most machines and its latest stamp, if it has lost its leader.

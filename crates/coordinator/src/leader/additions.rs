@@ -4,7 +4,7 @@
 use phantom_api::Result;
 use phantom_protocol::{Hello, RunId};
 
-use super::{Leadership, stamped};
+use super::{Leadership, bare_stamp};
 use crate::cluster::{Cluster, no_room_in_tails};
 use crate::ids::SessionId;
 
@@ -17,7 +17,7 @@ impl Leadership {
         let acknowledged = self.state.lock().cluster.history().acknowledged();
         if bytes > SMALL_BYTES || self.check_recoverable(acknowledged).is_err() {
             // A write that no keeper takes is in the way of all later ones. A bare stamp has them try, and measure their room.
-            let (_, stamp) = self.add_at_once(bytes, stamped(|_| Ok(()))).await?;
+            let (_, stamp) = self.add_at_once(bytes, bare_stamp).await?;
             if !self.state.lock().release.keepers().has_room_after(stamp, bytes) {
                 return Err(no_room_in_tails());
             }

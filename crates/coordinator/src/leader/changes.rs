@@ -7,7 +7,7 @@ use phantom_api::{ErrorKind, Result};
 use phantom_protocol::RunId;
 use tokio::time::{Instant, sleep};
 
-use super::{Leadership, TICK, stamped};
+use super::{Leadership, TICK, bare_stamp, stamped};
 use crate::cluster::Cluster;
 
 /// How long a try waits for a keeper. Each try is one more write for the keepers to make up, so they must not come fast.
@@ -16,8 +16,12 @@ const PATIENCE: Duration = Duration::from_secs(2);
 impl Leadership {
     /// As [`Self::write`], for a request that draws no stamp by itself.
     pub async fn change<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
+        self.write_until_kept(stamped(request)).await
+    }
+
+    async fn write_until_kept<T>(&self, request: impl FnOnce(&mut Cluster) -> Result<T>) -> Result<T> {
         let change = |cluster: &mut Cluster| {
-            let answer = stamped(request)(cluster)?;
+            let answer = request(cluster)?;
             let stamp = cluster.history().visible();
             *self.last_change.lock() = stamp;
             Ok((answer, stamp))
@@ -41,7 +45,7 @@ impl Leadership {
     pub async fn confirm_changes(&self) -> Result<()> {
         let stamp = *self.last_change.lock();
         // Keepers that have failed try again only for another stamp.
-        if self.is_kept(stamp) { Ok(()) } else { self.change(|_| Ok(())).await }
+        if self.is_kept(stamp) { Ok(()) } else { self.write_until_kept(bare_stamp).await }
     }
 
     fn is_kept(&self, stamp: Option<RunId>) -> bool {

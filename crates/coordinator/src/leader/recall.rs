@@ -77,7 +77,10 @@ impl Leadership {
             }
         }
         let orders = state.release.take_kept(state.cluster.history().host(), members.copies(), now);
+        let custody =
+            state.release.keepers().custody(state.cluster.history().acknowledged(), members.copies());
         state.cluster.note_room_in_tails(state.release.room());
+        state.cluster.note_custody(custody);
         state.cluster.note_sent(&orders);
         state.send(orders);
         state.send_acknowledged();
@@ -122,7 +125,7 @@ impl Leadership {
                 None => Ok(()),
             };
             self.answer(Access::Status, accept).await?;
-            match self.write(super::stamped(|_| Ok(()))).await {
+            match self.write(super::bare_stamp).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && !is_repeat && is_in_doubt() => {}
                 outcome => return outcome,
             }

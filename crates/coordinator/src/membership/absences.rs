@@ -9,7 +9,9 @@ use phantom_storage::Object;
 
 use super::node::Node;
 use super::{Coordinators, Membership, Standing};
+use crate::context::Context;
 use crate::ids::NodeId;
+use crate::tables::records::Record;
 
 /// For how many failure timeouts a node that is down is expected back.
 const PATIENCE: u32 = 8;
@@ -79,19 +81,40 @@ impl Membership {
     }
 
     /// Whether a job that lacks something must wait, and not fail. No time is too long while too few machines are up to
-    /// run it anyway, or while this leader has yet to hear from most.
+    /// run it anyway.
     pub fn awaits_nodes(&self) -> bool {
-        let has_heard_few =
-            2 * self.machines_where(|node| !node.is_unheard()) < self.machines_where(|_| true);
-        self.expects_nodes() || self.too_few_machines().is_some() || has_heard_few
+        let (heard, booting) = self.heard_and_booting();
+        self.expects_nodes() || self.too_few_machines().is_some() || booting > heard
     }
 
-    /// Whether this leader has yet to hear from half of the machines or more. After a power cut they may take any time
-    /// to boot.
+    /// Whether this leader has yet to hear from half of the machines or more.
     pub fn may_be_booting(&self) -> bool {
+        let (heard, booting) = self.heard_and_booting();
+        booting >= heard.max(1)
+    }
+
+    /// How many machines this leader has heard, and how many others may be booting after a power cut. Those that had been replaced
+    /// are not, and a leader that can write without the rest waits no longer for them than for any that fails.
+    fn heard_and_booting(&self) -> (usize, usize) {
+        let is_patient =
+            self.now < self.took_over_at + self.longest_absence || self.doubt_about_catalogue.is_some();
         let heard = self.machines_where(|node| !node.is_unheard());
-        let unheard = self.machines_where(|_| true) - heard;
-        unheard >= heard.max(1)
+        let expected =
+            self.machines_where(|node| !node.is_unheard() || (is_patient && !node.record.is_replaced));
+        (heard, expected - heard)
+    }
+
+    /// The nodes that are down, and are not known to have been replaced.
+    pub fn unreplaced_nodes(&self) -> Vec<NodeId> {
+        let is_meant = |node: &Node| node.session.is_none() && !node.is_spot() && !node.record.is_replaced;
+        self.roster.iter().filter(|(_, node)| is_meant(node)).map(|(id, _)| id).collect()
+    }
+
+    /// Records that the cluster has gone on without a node, so that no later leader takes it to be booting.
+    pub fn record_replacement(&mut self, node: NodeId, cx: &mut Context) {
+        let record = &mut self.roster.node_mut(node).record;
+        record.is_replaced = true;
+        cx.write(record.put());
     }
 
     /// Why no write to the catalogue could be acknowledged now, if that is so.

@@ -6,6 +6,7 @@
 
 use phantom_protocol::{NodeHello, RunId};
 
+use super::node::Node;
 use super::{Membership, Roster};
 use crate::context::Context;
 use crate::ids::NodeId;
@@ -28,6 +29,11 @@ impl Roster {
     /// Whether another folder of this node's may have something that is needed.
     pub fn has_stand_in(&self, node: NodeId) -> bool {
         self.get(node).is_some_and(|node| node.record.has_stand_in)
+    }
+
+    /// Whether this leader does not know what such a folder has, either.
+    pub fn has_unseen_folder(&self, node: NodeId) -> bool {
+        self.get(node).is_some_and(|node| node.record.has_stand_in && !node.is_former_folder_seen)
     }
 }
 
@@ -61,9 +67,12 @@ impl Membership {
         self.roster.iter().any(|(_, node)| node.record.has_stand_in)
     }
 
-    /// Records that nothing is needed of any folder but those that the nodes now have.
-    pub fn accept_stand_ins(&mut self, cx: &mut Context) {
-        for (_, node) in self.roster.iter_mut().filter(|(_, node)| node.record.has_stand_in) {
+    /// Records that nothing is needed of any folder but those that the nodes now have. Unless the catalogue
+    /// `lists_everything`, that is known only of a folder that has been seen.
+    pub fn accept_stand_ins(&mut self, lists_everything: bool, cx: &mut Context) {
+        let is_known = |node: &Node| lists_everything || node.is_former_folder_seen;
+        for (_, node) in self.roster.iter_mut().filter(|(_, node)| node.record.has_stand_in && is_known(node))
+        {
             node.record.has_stand_in = false;
             cx.write(node.record.put());
         }

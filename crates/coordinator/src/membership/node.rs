@@ -65,6 +65,8 @@ pub(super) struct Node {
     pub hung_call_at: Option<Duration>,
     /// Whether it was known, and last joined with a folder that had been in no cluster.
     pub came_back_blank: bool,
+    /// Whether this leader has seen the listing of the folder for which it has a stand-in.
+    pub is_former_folder_seen: bool,
     /// Whether the operator has drained it since it went down, and so does not expect it back.
     pub is_written_off: bool,
     /// See [`NodeHello::drained_at`].
@@ -123,6 +125,7 @@ impl Node {
             disk: DiskState::Answering,
             hung_call_at: None,
             came_back_blank: false,
+            is_former_folder_seen: false,
             is_written_off: false,
             drained_at: None,
             stamp: None,

@@ -25,10 +25,12 @@ impl Membership {
 
     /// Tells the nodes that have lately joined that they are ready, unless repair `is_rebuilding` something. One that has joined
     /// with a blank or old folder also waits for the holders of what `is_missing`, since repair must go on when they return.
+    /// And it waits until it `has_history`: its stamp, its vote, and a copy of the catalogue beside the store's.
     pub fn announce_readiness(
         &mut self,
         is_rebuilding: impl FnOnce(&Self) -> bool,
         is_missing: impl FnOnce() -> bool,
+        has_history: impl Fn(&str) -> bool,
         cx: &mut Context,
     ) {
         if self.roster.iter().filter_map(|(_, node)| node.session.as_ref()).all(|session| session.is_ready) {
@@ -40,7 +42,7 @@ impl Membership {
         for (_, node) in self.roster.iter_mut().filter(|(_, node)| !node.is_held_back()) {
             // A node that has its data must not hold up the start of those that the cluster waits for.
             let is_ready = match node.record.awaits_repair {
-                true => is_whole && !awaits_holders,
+                true => is_whole && !awaits_holders && (node.is_spot() || has_history(node.name())),
                 false => is_whole || node.is_spot() || (self.is_assembled && lacks_machines),
             };
             if let Some(session) = node.session.as_mut().filter(|session| is_ready && !session.is_ready) {

@@ -299,6 +299,7 @@ impl Roster {
             awaits_repair: may_lack_data || known.is_some_and(|id| self.nodes[&id].record.awaits_repair),
             has_stand_in: brings_stand_in || had_stand_in,
             stamp_when_lost: None,
+            is_replaced: false,
             left: None,
             last_stamp,
         };
@@ -310,6 +311,9 @@ impl Roster {
         let earlier = std::mem::replace(&mut node.record, record);
         node.drained_at = hello.drained_at;
         node.came_back_blank = came_back_blank;
+        if !had_stand_in {
+            node.is_former_folder_seen = node.failed_at.is_some() && !node.is_hung();
+        }
         node.connect(session, hello, now);
         self.sessions.insert(session, id);
         self.label(&earlier.process.machine);

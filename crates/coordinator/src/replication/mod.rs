@@ -246,6 +246,16 @@ impl Replication {
         })
     }
 
+    /// Whether some shard has no copy, of what the catalogue does not list.
+    pub fn is_anything_unlisted_missing(&self) -> bool {
+        self.unlisted.is_anything_missing()
+    }
+
+    /// Whether a node's task is to fetch something.
+    pub fn is_fetching(&self, node: NodeId) -> bool {
+        self.workers.get(&node).is_some_and(|worker| !worker.sought.is_empty())
+    }
+
     /// Whether a node has, or went down with, something that the catalogue does not list and that has too few copies.
     pub fn needs_unlisted_of(&self, node: NodeId) -> bool {
         self.unlisted.depends_on(node)
@@ -359,6 +369,11 @@ impl Replication {
         self.request_all_listings();
     }
 
+    /// Notes that a node's next listing is not of the folder that it had.
+    pub fn note_stand_in(&mut self, node: NodeId) {
+        self.unlisted.note_stand_in(node);
+    }
+
     /// Takes in which objects of a node's `stock` are not listed, but must be kept and so repaired.
     pub fn note_unlisted(&mut self, node: NodeId, stock: &Stock, objects: &[Object]) {
         self.unlisted.update(node, objects.iter().map(|&object| (object, stock.shards_of(object))).collect());
@@ -426,7 +441,7 @@ impl Replication {
             self.inventory.update(node, &Stock::default(), self.inventory.commits());
         }
         self.inventory.forget_departure_of(node);
-        self.unlisted.update(node, BTreeMap::new());
+        self.unlisted.forget(node);
     }
 
     /// Stops showing clients the copies of nodes that are down.

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use phantom_storage::{Object, ShardCopy, Want};
 
 use crate::ids::NodeId;
-use crate::membership::Membership;
+use crate::membership::{Copies, Membership};
 
 /// How many copies a round may look at.
 const COPIES_PER_ROUND: usize = 10_000;
@@ -20,6 +20,8 @@ const COPIES_PER_ROUND: usize = 10_000;
 #[derive(Default)]
 pub struct Unlisted {
     holdings: BTreeMap<Object, BTreeMap<NodeId, Arc<[ShardCopy]>>>,
+    /// The shards that were in folders for which stand-ins have joined, by the node that had them.
+    left_behind: BTreeMap<Object, BTreeSet<(NodeId, u32)>>,
     /// The objects that may have too few copies.
     unsettled: BTreeSet<Object>,
     /// Those for which a round has found nothing more to fetch, since a node last listed its disk.
@@ -41,6 +43,11 @@ impl Unlisted {
         !self.unsettled.is_subset(&self.beyond_repair)
     }
 
+    /// Whether some shard has no copy on a node that is up.
+    pub fn is_anything_missing(&self) -> bool {
+        !self.unsettled.is_disjoint(&self.beyond_repair)
+    }
+
     /// Whether a node may have a copy that is still needed.
     pub fn depends_on(&self, node: NodeId) -> bool {
         self.unheard.contains(&node)
@@ -55,10 +62,11 @@ impl Unlisted {
             if !held.contains_key(object) && holders.remove(&node).is_some() {
                 self.unsettled.insert(*object);
             }
-            if holders.is_empty() {
+            let is_known = !holders.is_empty() || self.left_behind.contains_key(object);
+            if !is_known {
                 self.unsettled.remove(object);
             }
-            !holders.is_empty()
+            is_known
         });
         // Most objects leave the same shards on a node.
         let mut shared = BTreeMap::new();
@@ -76,6 +84,25 @@ impl Unlisted {
         self.unheard.remove(&node);
         let held = self.holdings.iter().filter(|(_, holders)| holders.contains_key(&node));
         self.unsettled.extend(held.map(|(&object, _)| object));
+    }
+
+    /// Remembers what a node had, before it lists a stand-in.
+    pub fn note_stand_in(&mut self, node: NodeId) {
+        for (&object, holders) in &self.holdings {
+            for copy in holders.get(&node).into_iter().flat_map(|it| it.iter()).filter(|it| it.pieces > 0) {
+                self.left_behind.entry(object).or_default().insert((node, copy.shard));
+                self.unsettled.insert(object);
+            }
+        }
+    }
+
+    /// Stops expecting anything of a node that is leaving the cluster.
+    pub fn forget(&mut self, node: NodeId) {
+        self.left_behind.retain(|_, shards| {
+            shards.retain(|&(holder, _)| holder != node);
+            !shards.is_empty()
+        });
+        self.update(node, BTreeMap::new());
     }
 
     /// Plans nothing until these nodes have listed their disks again.
@@ -99,7 +126,8 @@ impl Unlisted {
         let mut settled = Vec::new();
         let mut seen = 0;
         for &object in self.unsettled.range((after, Bound::Unbounded)) {
-            let mut by_shard = BTreeMap::<u32, Vec<(NodeId, u32)>>::new();
+            let left_behind = self.left_behind.get(&object).into_iter().flatten();
+            let mut by_shard = BTreeMap::from_iter(left_behind.map(|&(_, shard)| (shard, Vec::new())));
             for (&node, copies) in &self.holdings[&object] {
                 for copy in copies.iter().filter(|copy| copy.pieces > 0) {
                     by_shard
@@ -109,12 +137,14 @@ impl Unlisted {
                 }
                 seen += copies.len();
             }
-            let before = wants.len();
+            by_shard.retain(|_, copies| !members.are_spread(&sound_holders(copies, members)));
             wants.extend(by_shard.iter().filter_map(|(&shard, copies)| mend(object, shard, copies, members)));
-            if wants.len() == before && by_shard.values().any(Vec::is_empty) {
-                self.beyond_repair.insert(object);
-            } else if wants.len() == before {
+            if by_shard.is_empty() {
                 settled.push(object);
+            } else if by_shard.values().all(Vec::is_empty) {
+                self.beyond_repair.insert(object);
+            } else {
+                self.beyond_repair.remove(&object);
             }
             if seen >= COPIES_PER_ROUND {
                 self.planned_up_to = Some(object);
@@ -123,13 +153,25 @@ impl Unlisted {
         }
         for object in settled {
             self.unsettled.remove(&object);
+            self.left_behind.remove(&object);
             self.holdings.entry(object).and_modify(|holders| holders.retain(|&node, _| is_up(node)));
         }
         wants
     }
 }
 
-/// Who should fetch a shard of which nodes have so many pieces, if its copies are too few or too close and the ring can help.
+/// Of the nodes that have so many pieces of a shard, those that have it whole and can be relied on to keep it.
+fn sound_holders(copies: &[(NodeId, u32)], members: &Membership) -> Vec<NodeId> {
+    let most = copies.iter().map(|&(_, pieces)| pieces).max();
+    let is_sound = |&&(node, pieces): &&(NodeId, u32)| {
+        Some(pieces) == most
+            && !members.roster().is_draining(node)
+            && members.standing(node).rights().copies == Copies::Sound
+    };
+    copies.iter().filter(is_sound).map(|&(node, _)| node).collect()
+}
+
+/// Who should fetch a shard whose copies are too few or too close, if the ring can help now.
 fn mend(
     object: Object,
     shard: u32,
@@ -138,13 +180,7 @@ fn mend(
 ) -> Option<(NodeId, Want)> {
     let roster = members.roster();
     let pieces = copies.iter().map(|&(_, pieces)| pieces).max()?;
-    let kept = copies.iter().filter(|&&(node, own)| {
-        own == pieces && !roster.is_draining(node) && members.standing(node).copies_count()
-    });
-    let kept = Vec::from_iter(kept.map(|&(node, _)| node));
-    if members.are_spread(&kept) {
-        return None;
-    }
+    let kept = sound_holders(copies, members);
     // A damaged copy is made whole where it is. New copies are spread over the ring by their shards' numbers.
     let holders: Vec<_> = copies.iter().map(|&(node, _)| node).collect();
     let ring = members.storing_ring().ordinary_nodes();
@@ -155,5 +191,6 @@ fn mend(
     };
     let &node = candidates.find(|&&node| !roster.is_draining(node) && helps(node))?;
     let sources: Vec<_> = holders.iter().copied().filter(|&other| other != node).collect();
-    Some((node, Want { object, shard, pieces, holders: roster.addresses(&sources) }))
+    let holders = roster.addresses(&sources);
+    (!holders.is_empty()).then_some((node, Want { object, shard, pieces, holders }))
 }

@@ -167,7 +167,7 @@ impl Root {
         self.record.history.revocation = self.record.history.revocation.max(Some(cx.fresh_run()));
     }
 
-    /// Notes that the write which is being put together ends a job or a load, once it has drawn its stamp.
+    /// Notes that the write which is being put together ends a job, a load or a repair, once it has drawn its stamp.
     pub fn note_end(&mut self, cx: &mut Context) {
         self.record.history.last_end = self.latest_stamp();
         cx.write(self.record.put());

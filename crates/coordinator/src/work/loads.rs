@@ -3,7 +3,7 @@
 //! Only its record and its stored splits are in the catalogue until it ends. An interrupted load goes on from what its
 //! nodes have saved, and one whose leader died is started again by its client's next request.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
 use std::sync::Arc;
 use std::time::Duration;
@@ -60,6 +60,10 @@ pub struct Load {
     /// The name of the snapshot that it may take from, and what its last attempt was offered of that.
     pub like: Option<String>,
     pub offered: Offered,
+    /// The nodes whose copies of what it inherits its last attempt reads back.
+    pub checked_holders: BTreeSet<NodeId>,
+    /// Whether an attempt has been repeated because it needed the copies of others.
+    pub has_checked_again: bool,
     pub asked_at: Duration,
     /// Of its input, and of its user if it has one. Jobs go over to another load or snapshot only if this is the same, so
     /// nobody can take over another's jobs by loading the same files.
@@ -156,6 +160,8 @@ impl Load {
             mirroring,
             like: request.load.like.clone(),
             offered: Offered::default(),
+            checked_holders: BTreeSet::new(),
+            has_checked_again: false,
             origins: planned.origins,
             asked_at: now,
             input,

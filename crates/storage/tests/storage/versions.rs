@@ -139,9 +139,9 @@ async fn a_flipped_bit_in_the_values_is_not_taken_for_another_format() {
 
 #[tokio::test]
 async fn a_start_deletes_only_the_drafts_that_a_node_makes() {
-    let others = ["2026.draft", "scratch-+1.draft", "scratch-notes.draft", "thesis.draft"];
+    let others = ["2026.draft", "20270102.draft", "scratch-+1.draft", "scratch-notes.draft", "thesis.draft"];
     let disk = used_disk().await;
-    for name in others.iter().chain(&["scratch-12.draft", "speed.draft"]) {
+    for name in others.iter().chain(&["00000102.draft", "scratch-12.draft", "speed.draft"]) {
         disk.create(name).unwrap();
     }
     open(&disk).await.unwrap();
@@ -151,10 +151,10 @@ async fn a_start_deletes_only_the_drafts_that_a_node_makes() {
 #[tokio::test]
 async fn a_folder_that_no_node_has_used_is_refused_untouched_if_a_file_is_named_like_a_draft() {
     let disk = MemoryDisk::default();
-    disk.create("20270102.draft").unwrap();
+    disk.create("00000102.draft").unwrap();
     for _start in 0..2 {
         let error = open(&disk).await.err().unwrap();
-        assert!(error.to_string().contains("20270102.draft"), "{error}");
-        assert_eq!(Vec::from_iter(files(&disk).into_keys()), ["20270102.draft"]);
+        assert!(error.to_string().contains("00000102.draft"), "{error}");
+        assert_eq!(Vec::from_iter(files(&disk).into_keys()), ["00000102.draft"]);
     }
 }

@@ -1,4 +1,4 @@
-{{/* Each of these takes (list $ ROLE), where ROLE is node, spot, coordinator or etcd. */}}
+{{/* Each of these takes (list $ ROLE), where ROLE is node, spot, coordinator, etcd or init. */}}
 
 {{- define "phantom.name" -}}
 {{ (first .).Release.Name }}-{{ last . }}
@@ -15,6 +15,29 @@ app.kubernetes.io/instance: {{ (first .).Release.Name | quote }}
 app.kubernetes.io/component: {{ last . }}
 {{- end }}
 
+{{/* As whom a pod runs. */}}
+{{- define "phantom.identity" -}}
+serviceAccountName: {{ (first .).Values.serviceAccountName }}
+imagePullSecrets: {{ toJson (first .).Values.imagePullSecrets }}
+# etcd would read a Service's ETCD_* variables as settings.
+enableServiceLinks: false
+securityContext:
+  runAsNonRoot: true
+  runAsUser: 65532
+  runAsGroup: 65532
+  fsGroup: 65532
+  # Some drivers would otherwise change the group and the mode of every file of a shared volume at each mount.
+  fsGroupChangePolicy: OnRootMismatch
+  seccompProfile: {type: RuntimeDefault}
+{{- end }}
+
+{{- define "phantom.confinement" -}}
+securityContext:
+  allowPrivilegeEscalation: false
+  readOnlyRootFilesystem: true
+  capabilities: {drop: [ALL]}
+{{- end }}
+
 {{/* A StatefulSet's fields, down to those of its pod that all three roles share. */}}
 {{- define "phantom.pods" -}}
 serviceName: {{ include "phantom.name" . }}
@@ -25,18 +48,7 @@ template:
   metadata:
     labels: {{- include "phantom.labels" . | nindent 6 }}
   spec:
-    serviceAccountName: {{ (first .).Values.serviceAccountName }}
-    imagePullSecrets: {{ toJson (first .).Values.imagePullSecrets }}
-    # etcd would read a Service's ETCD_* variables as settings.
-    enableServiceLinks: false
-    securityContext:
-      runAsNonRoot: true
-      runAsUser: 65532
-      runAsGroup: 65532
-      fsGroup: 65532
-      # Some drivers would otherwise change the group and the mode of every file of a shared volume at each mount.
-      fsGroupChangePolicy: OnRootMismatch
-      seccompProfile: {type: RuntimeDefault}
+    {{- include "phantom.identity" . | nindent 4 }}
     affinity:
       podAntiAffinity:
         requiredDuringSchedulingIgnoredDuringExecution:
@@ -56,10 +68,7 @@ template:
 
 {{- define "phantom.container" -}}
 name: {{ last . }}
-securityContext:
-  allowPrivilegeEscalation: false
-  readOnlyRootFilesystem: true
-  capabilities: {drop: [ALL]}
+{{ include "phantom.confinement" . }}
 env:
   - name: POD
     valueFrom: {fieldRef: {fieldPath: metadata.name}}

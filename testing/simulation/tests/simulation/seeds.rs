@@ -17,7 +17,8 @@ use phantom_simulation::{
     store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
     store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    storm, structure_storm, tails_are_slow_to_fetch, two_of_four_are_lost, wrong_clocks,
+    storm, structure_storm, tails_are_slow_to_fetch, two_of_four_are_lost,
+    witness_returns_while_most_are_away, wrong_clocks,
 };
 use rayon::prelude::*;
 
@@ -197,6 +198,12 @@ fn a_write_that_a_keeper_names_is_taken_back_while_its_only_witness_is_away() {
 fn a_write_that_a_keeper_names_and_no_tail_has_stops_nobody() {
     let run = |seed| assert_eq!(keeper_names_a_write_that_it_cannot_give(seed).unwrap(), ["job", "later"]);
     (0..8).into_par_iter().for_each(run);
+}
+
+#[test]
+fn no_coordinator_exits_over_a_forgotten_write_until_it_has_asked_every_voter() {
+    let run = |seed| assert_eq!(witness_returns_while_most_are_away(seed).unwrap(), ["job", "later"]);
+    (0..4).into_par_iter().for_each(run);
 }
 
 #[test]

@@ -266,3 +266,34 @@ fn status_describes_no_clone_of_a_coordinator_that_has_gone() {
         assert_eq!(processes(&rig), before);
     }
 }
+
+#[test]
+fn machines_that_have_been_replaced_keep_no_job_of_a_later_leader_waiting() {
+    // Earlier releases did not record it, and then the wait ends with that for any machine.
+    for is_known in [true, false] {
+        let mut rig = one_job_done(7);
+        for node in 3..7 {
+            rig.kill(node);
+            rig.wait(30);
+        }
+        if !is_known {
+            for (_, record) in rig.catalogue.iter_mut().filter(|(name, _)| name.starts_with("node/")) {
+                *record = String::from_utf8_lossy(record).replace(",\"is_replaced\":true", "").into();
+            }
+        }
+        let longest_absence = Duration::from_secs(100);
+        rig.lead_on(rig.catalogue.clone(), 2, Config { longest_absence, ..config() });
+        rig.disks.iter_mut().for_each(|disk| disk.retain(|(object, _), _| object.kind != Kind::Output));
+        rig.rejoin(0..3);
+        rig.wait(70);
+        assert_eq!(
+            [rig.cluster.members.awaits_nodes(), rig.cluster.members.may_be_booting()],
+            [!is_known; 2]
+        );
+        rig.submit(vec![
+            json!({"name": "inner", "algorithm": "cc", "uses": {"c": 1}, "where": "c.core > 1"}),
+        ]);
+        rig.wait(40);
+        assert_eq!(rig.job(2).state, JobState::Failed);
+    }
+}

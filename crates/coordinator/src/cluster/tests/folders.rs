@@ -224,3 +224,90 @@ fn folders_from_the_middle_of_the_last_pass_are_old_even_if_no_leader_saw_their_
     rig.wait(30);
     rig.assert_drains_end_on(&partners, real);
 }
+
+#[test]
+fn a_folder_from_before_a_repair_is_old() {
+    for changes_leader in [false, true] {
+        let (mut rig, partners, _) = Rig::with_images();
+        rig.held_repairs = Some(Vec::new());
+        rig.kill(partners[0]);
+        rig.wait(100);
+        let images = Vec::from_iter((0..6).map(|node| rig.folder_of(node)));
+        rig.release_repairs();
+        rig.wait(30);
+        let heir = (0..6).find(|&node| rig.disks[node].len() > images[node].disk.len()).unwrap();
+        match changes_leader {
+            true => rig.change_leader(),
+            false => rig.kill(heir),
+        }
+        rig.start_on(heir, images[heir].clone());
+        let roster = rig.cluster.members.roster();
+        assert!(roster.has_stand_in(roster.named(&format!("n{heir}")).unwrap()));
+    }
+}
+
+/// Six nodes whose catalogue lists nothing of what they hold, and two that have the same shard.
+fn with_unlisted_data() -> (Rig, Vec<usize>) {
+    let (mut rig, partners, _) = Rig::with_images();
+    rig.set_snapshot_aside();
+    rig.hand_over();
+    rig.wait(30);
+    (rig, partners)
+}
+
+#[test]
+fn a_node_whose_disk_was_replaced_is_drained_once_what_the_catalogue_does_not_list_has_two_copies() {
+    let (mut rig, partners) = with_unlisted_data();
+    rig.kill(partners[0]);
+    rig.start_on(partners[0], Folder::default());
+    rig.wait(30);
+    rig.leases.clear();
+    rig.hand_over();
+    rig.wait(10);
+    rig.drain(partners[0]).unwrap();
+    rig.wait(30);
+    assert_eq!(rig.cluster.status().drained.len(), 1);
+}
+
+#[test]
+fn its_drain_is_refused_at_once_if_the_leader_never_saw_that_disk() {
+    let (mut rig, partners) = with_unlisted_data();
+    rig.change_leader();
+    rig.start_on(partners[0], Folder::default());
+    (0..6).filter(|&node| node != partners[0]).for_each(|node| rig.start(node));
+    rig.wait(30);
+    assert!(rig.drain(partners[0]).unwrap_err().message.contains("--abandon-term"));
+}
+
+#[test]
+fn what_the_catalogue_does_not_list_is_not_left_to_a_node_that_is_cut_off() {
+    for is_drained in [true, false] {
+        let (mut rig, partners) = with_unlisted_data();
+        let [leaving, cut_off] = partners[..] else { unreachable!() };
+        let others = Vec::from_iter((0..6).filter(|node| !partners.contains(node)));
+        let real = rig.folder_of(leaving);
+        rig.held_repairs = Some(Vec::new());
+        for _ in 0..20 {
+            others.iter().for_each(|&node| rig.tell(node, Report::Probed(address(cut_off), false)));
+            rig.wait(1);
+        }
+        assert_eq!(rig.cluster.status().nodes[cut_off].state, api::ProcessState::Down);
+        if is_drained {
+            rig.drain(leaving).unwrap();
+        } else {
+            rig.kill(leaving);
+            rig.start_on(leaving, Folder::default());
+        }
+        rig.release_repairs();
+        rig.wait(10);
+        let is_on_two = |copy| {
+            let holders = (0..6).filter(|&node| node != cut_off && !(is_drained && node == leaving));
+            holders.filter(|&node| rig.disks[node].contains_key(copy)).count() >= 2
+        };
+        let status = rig.cluster.status();
+        let is_dispensable =
+            if is_drained { !status.drained.is_empty() } else { rig.ready.contains(&leaving) };
+        assert_eq!(is_dispensable, real.disk.keys().all(is_on_two));
+        assert_eq!(is_dispensable, is_drained);
+    }
+}

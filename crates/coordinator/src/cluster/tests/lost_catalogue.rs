@@ -126,24 +126,44 @@ fn adopts_the_catalogue_of(rig: &mut Rig, node: usize) -> bool {
 }
 
 #[test]
-fn a_blank_rack_waits_for_the_others_however_late_they_boot() {
-    let mut rig = begun_anew_across_hosts(&[0, 0, 1, 1]);
-    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("`phantom catalogue init`"));
-    assert!(rig.ready.is_empty());
-    assert!(adopts_the_catalogue_of(&mut rig, 2));
+fn blank_machines_wait_for_the_others_however_late_they_boot_and_whatever_racks_they_name() {
+    for racks in [&[][..], &[0, 0, 1, 1], &[0, 1, 0, 1]] {
+        let mut rig = begun_anew_across_hosts(racks);
+        assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("`phantom catalogue init`"));
+        assert!(rig.act(Cluster::accept_loss).is_err() && rig.ready.is_empty());
+        assert!(adopts_the_catalogue_of(&mut rig, 2));
+    }
 }
 
 #[test]
-fn a_second_blank_rack_or_the_operator_makes_it_a_new_cluster() {
-    for has_second_rack in [true, false] {
-        let mut rig = begun_anew_across_hosts(&[0, 0, 1, 1]);
-        match has_second_rack {
-            true => rig.start_with_empty_disk(2),
-            false => rig.act(Cluster::init_catalogue).unwrap(),
-        }
-        rig.wait(5);
-        assert!(rig.cluster.check(Access::Write).is_ok() && rig.ready.contains(&0));
+fn the_wait_for_the_operator_is_told_at_once_and_ends_once_running_nodes_can_have_called() {
+    let mut rig = Rig::new(2, None);
+    let founding_wait = Duration::from_secs(9);
+    rig.cut_power(
+        Contents::new(),
+        1,
+        Config { seed: 2, is_beyond_loopback: true, founding_wait, ..config() },
+    );
+    rig.ready.clear();
+    for node in 0..2 {
+        assert!(rig.cluster.is_assembled() && rig.cluster.status().waiting.unwrap() == api::AWAITS_INIT);
+        rig.start_with_empty_disk(node);
     }
+    assert!(rig.act(Cluster::init_catalogue).unwrap_err().kind.is_passing());
+    rig.wait(10);
+    rig.act(Cluster::init_catalogue).unwrap();
+    rig.wait(1);
+    assert!(rig.cluster.check(Access::Write).is_ok() && rig.ready == [0, 1]);
+}
+
+#[test]
+fn a_command_that_is_refused_is_no_first_use() {
+    let mut rig = begun_anew(1);
+    let command = api::Command { caller: String::new(), key: "key".into(), timing: None };
+    let ticket = crate::tables::Ticket::new(&command, crate::tables::Subject::Removal, &());
+    let stamp = rig.stamps[0];
+    assert!(rig.act(|cluster| cluster.once(Some(&ticket), |it| it.remove_graph("monday", None))).is_err());
+    assert!(rig.stamps[0] > stamp && adopts_the_catalogue_of(&mut rig, 4));
 }
 
 #[test]
@@ -156,13 +176,6 @@ fn a_survivor_that_has_rebooted_is_a_stray_only_once_the_operator_has_called_the
         assert_eq!(adopts_the_catalogue_of(&mut rig, 2), !is_new);
         assert_eq!(rig.act(Cluster::init_catalogue).is_ok(), is_new);
     }
-}
-
-#[test]
-#[should_panic = "a new cluster has been founded"]
-fn blank_machines_that_name_no_rack_wait_for_the_others_too() {
-    let rig = begun_anew_across_hosts(&[]);
-    assert!(rig.cluster.check(Access::Write).is_err(), "a new cluster has been founded");
 }
 
 #[test]

@@ -20,6 +20,7 @@ mod copies;
 mod costs;
 mod crashes;
 mod crowd;
+mod custody;
 mod cut_off;
 mod dealing;
 mod departures;
@@ -237,6 +238,8 @@ struct Rig {
     hung: Vec<usize>,
     /// The nodes that say that their disks have no room.
     full: Vec<usize>,
+    /// The objects of which members of loads have made sure of their own copies, each with the node.
+    read_back: Vec<(usize, Object)>,
     /// The nodes that have been called ready.
     ready: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
@@ -302,6 +305,7 @@ impl Rig {
             silent: 0..0,
             hung: Vec::new(),
             full: Vec::new(),
+            read_back: Vec::new(),
             ready: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),

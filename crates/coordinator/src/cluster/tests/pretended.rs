@@ -169,6 +169,7 @@ impl Rig {
 
     /// A member of a load makes its `copies` whole, and says so.
     pub(super) fn complete(&mut self, node: usize, run: RunId, copies: &[Want]) -> Option<Fault> {
+        self.read_back.extend(copies.iter().map(|want| (node, want.object)));
         let fault = self.fetch(node, copies.to_vec());
         let mut synced = Synced::default();
         let holdings =

@@ -50,6 +50,22 @@ fn nodes_that_were_given_up_since_the_backup_stand_in_for_none_that_a_restore_aw
 }
 
 #[test]
+fn nor_does_one_that_was_drained_while_it_was_down() {
+    let mut rig = Rig::new(5, None);
+    rig.issue_token("eve", "hers");
+    let backup = rig.catalogue.clone();
+    rig.kill(4);
+    rig.wait(60);
+    rig.drain(4).unwrap();
+    lose_all_but_the_last(&mut rig, 4);
+    rig.cut_power(restored(backup, 50), 51, config());
+    rig.rejoin(0..3);
+    rig.rejoin(4..5);
+    rig.wait(60);
+    assert!(rig.cluster.check(Access::Read).unwrap_err().message.contains("start 1 more"));
+}
+
+#[test]
 fn one_that_the_backup_has_given_up_is_awaited_since_it_may_have_returned() {
     let mut rig = Rig::new(5, None);
     rig.issue_token("eve", "hers");

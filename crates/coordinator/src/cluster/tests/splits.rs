@@ -375,3 +375,32 @@ fn a_load_inherits_a_split_that_is_on_a_spare_and_does_not_credit_that_copy_unle
     assert!(rig.cluster.tables.snapshots.named("next").is_ok());
     assert_eq!(rig.disks.iter().filter(|disk| disk.get(&(object, 0)) == Some(&0b11)).count(), 2);
 }
+
+#[test]
+fn a_load_credits_no_inherited_copy_whose_holder_was_away_or_silent_until_that_has_read_it_back() {
+    for is_away in [true, false] {
+        let mut rig = Rig::new(33, None);
+        let (object, spare) = rig.store_split_on_spare();
+        rig.held_repairs = Some(Vec::new());
+        if is_away {
+            rig.kill(spare);
+        }
+        rig.begin(&request("next", Some("h"))).unwrap();
+        let (run, orders) = rig.latest_attempt();
+        match is_away {
+            true => rig.start(spare),
+            false => rig.tell(
+                *orders.keys().next().unwrap(),
+                Report::Run(run, Event::Unsound(address(spare), object)),
+            ),
+        }
+        rig.wait(1);
+        rig.read_back.clear();
+        rig.end_attempt();
+        rig.release_repairs();
+        rig.wait(30);
+        assert!(rig.cluster.tables.snapshots.named("next").is_ok());
+        let has_read_it = |&node: &usize| rig.read_back.contains(&(node, object));
+        assert!((0..33).filter(has_read_it).count() >= 2, "{is_away}");
+    }
+}

@@ -6,7 +6,7 @@
 //!
 //! A new keeper is sent only the writes that it lacks, and a base.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use phantom_catalogue::{Change, Tail};
@@ -26,6 +26,16 @@ const URGENT_BASE_RETRY: Duration = Duration::from_secs(10);
 
 /// A machine, and its rack.
 pub(super) type Place = (String, Option<String>);
+
+/// Whether the keepers could give the whole catalogue back, if the next machine to be discarded were the store's.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Custody {
+    Whole,
+    /// A base is on its way, or there is no node to send it to yet.
+    Awaited,
+    /// The disks that would outlast the store have no room for one, or have failed.
+    Lacking,
+}
 
 /// What may be lost together with the store, so that no tail there counts.
 #[derive(Default)]
@@ -124,7 +134,25 @@ impl Keepers {
         self.has_reached(&self.recoverable, stamp)
     }
 
-    /// Whether such a machine has had this stamp's write, and all that this leader wrote before. On full disks a new leader cannot
+    /// What the present keepers have, of the catalogue up to this stamp. A shared store may be on any machine, so the keepers of
+    /// so many `machines` are waited for.
+    pub fn custody(&self, stamp: Option<RunId>, machines: usize) -> Custody {
+        let wanted = if self.exposure.machine.is_some() { 1 } else { machines };
+        let apart = self.apart().map(|(_, keeper)| keeper);
+        let able = apart.filter(|keeper| keeper.standing != Standing::Failed && !keeper.lacks_base);
+        let (holders, behind): (Vec<_>, Vec<_>) =
+            able.partition(|keeper| keeper.kept.stamp.is_some() && keeper.kept.stamp >= stamp);
+        let holders = BTreeSet::from_iter(holders.iter().map(|keeper| &keeper.machine)).len();
+        if holders >= wanted || (holders > 0 && behind.is_empty()) {
+            Custody::Whole
+        } else if behind.is_empty() && self.apart().next().is_some() {
+            Custody::Lacking
+        } else {
+            Custody::Awaited
+        }
+    }
+
+    /// Whether a machine that would outlast the store has had this stamp's write, and all that this leader wrote before. On full disks a new leader cannot
     /// tell whether it has a base.
     pub fn is_kept(&self, stamp: Option<RunId>) -> bool {
         self.has_reached(&self.taken, stamp)

@@ -252,3 +252,29 @@ async fn a_keeper_that_carries_on_under_a_new_leader_is_sent_the_catalogue_and_n
     }
     assert!(keepers.have_a_copy(RunId(20)) && bytes < 4 * JOB_BYTES, "{bytes}");
 }
+
+#[test]
+fn the_catalogue_is_in_custody_only_while_a_keeper_apart_from_its_host_has_a_base() {
+    let machines = ["host", "other"].map(on_machine);
+    let candidates = || (0..).map(SessionId).zip(&machines);
+    let stamp = Some(RunId(1));
+    for (has_room, custody) in [(true, Custody::Whole), (false, Custody::Lacking)] {
+        let mut keepers = Keepers::default();
+        keepers.outlast(Some(&Voter::of(&machines[0])), candidates());
+        keepers.note_commit(RunId(1));
+        keepers.review(Duration::ZERO, |_| true, candidates());
+        keepers.renew_base(SessionId(1));
+        keepers.supply(&Tail::default(), true, Duration::ZERO);
+        for session in [0, 0, 1].map(SessionId) {
+            keepers.hear(session, true, Duration::ZERO);
+        }
+        assert_eq!(keepers.custody(stamp, 2), Custody::Awaited);
+        if !has_room {
+            keepers.note_lack_of_base(SessionId(1));
+        }
+        keepers.hear(SessionId(1), true, Duration::ZERO);
+        assert_eq!(keepers.custody(stamp, 2), custody);
+        keepers.review(Duration::ZERO, |session| session.0 == 0, candidates().take(1));
+        assert_eq!(keepers.custody(stamp, 2), Custody::Awaited);
+    }
+}

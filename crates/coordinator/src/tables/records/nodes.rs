@@ -25,6 +25,9 @@ pub struct NodeRecord {
     /// A stamp that its folder had when it went down, unless it has joined since.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub stamp_when_lost: Option<RunId>,
+    /// Whether the cluster has gone on without its vote and its copies, since it last joined.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_replaced: bool,
     /// How it has left the cluster, if it has, and when, in milliseconds since 1970.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub left: Option<(Departure, u64)>,
