@@ -467,8 +467,10 @@ pub fn witness_returns_while_most_are_away(seed: u64) -> Result<Vec<String>> {
     world.backend.lock().memory = old;
     world.hosts().for_each(|host| world.cut_power(host));
     world.disks.splice(1.., old_disks);
-    world.disks[0].remove("tail")?;
-    world.disks[0].sync()?;
+    if tail_bytes(&world.disks[0]) > 0 {
+        world.disks[0].remove("tail")?;
+        world.disks[0].sync()?;
+    }
     world.hosts().skip(1).for_each(|host| world.start(host));
     submit(&mut client, "later")?;
     (2..5).for_each(|node| client.world.kill(node));

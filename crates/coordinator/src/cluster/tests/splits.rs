@@ -396,10 +396,14 @@ fn a_load_credits_no_inherited_copy_whose_holder_was_away_or_silent_until_that_h
         }
         rig.wait(1);
         rig.read_back.clear();
+        for (&node, order) in &orders {
+            rig.finish_load(run, order);
+            rig.tell(node, Report::Run(run, Event::AllStored(rig.summary(order))));
+        }
         rig.end_attempt();
         rig.release_repairs();
         rig.wait(30);
-        assert!(rig.cluster.tables.snapshots.named("next").is_ok());
+        assert!(rig.cluster.tables.snapshots.named("next").is_ok(), "{is_away}");
         let has_read_it = |&node: &usize| rig.read_back.contains(&(node, object));
         assert!((0..33).filter(has_read_it).count() >= 2, "{is_away}");
     }
