@@ -1,7 +1,7 @@
 //! `status`, `dashboard`, `drain` and `give-up`: the commands about the cluster's processes.
 
 use anyhow::{Context, Result};
-use phantom_api::{Absentees, Losses, Process, ProcessState, SetAside, Status};
+use phantom_api::{Absentees, Losses, Process, ProcessState, SetAside, StalledWork, Status};
 use phantom_client::Client;
 use serde_json::json;
 
@@ -72,6 +72,10 @@ fn describe(status: &Status) -> String {
         if let Some(why) = &node.left_out {
             text += &format!("\n{} on {} is left out: {why}.", node.process.id, node.process.machine);
         }
+    }
+    for StalledWork { work, seconds, node, waits_for } in &status.stalled {
+        let waits_for = waits_for.as_deref().unwrap_or("nothing that it can name");
+        text += &format!("\nFor {seconds} s {work} has made no progress: {node} waits for {waits_for}.");
     }
     for SetAside { record, reason } in &status.set_aside {
         text += &format!("\nThe catalogue's record {record} is set aside: {reason}.");

@@ -45,6 +45,22 @@ pub struct Status {
     /// what the passes on their snapshots have cost so far, and leaves out jobs that wait for another's result.
     #[serde(default)]
     pub expected_finish: Option<u64>,
+    /// The work that has made no progress on any node for about 20 s or more, up to 100 pieces of it.
+    #[serde(default)]
+    pub stalled: Vec<StalledWork>,
+}
+
+/// Work that stands still.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct StalledWork {
+    /// Such as `the load of payments`.
+    pub work: String,
+    /// For how long.
+    pub seconds: u64,
+    /// The node whose wait is the likeliest cause.
+    pub node: String,
+    /// What that node waits for, such as `its disk`, if it knows.
+    pub waits_for: Option<String>,
 }
 
 /// A record of the catalogue that cannot be used. It is kept, and so is the data that it may refer to.

@@ -8,6 +8,7 @@ use std::sync::Arc;
 
 use futures::lock::{Mutex, OwnedMutexGuard};
 use phantom_bsp::Result;
+use phantom_runtime::progress::{self, Awaited};
 use phantom_tables::Notes;
 
 use crate::blocks::HeldLists;
@@ -113,7 +114,7 @@ impl Saved {
 
     /// Waits until the last attempt has let go, and leaves only work that `loader` can go on from.
     pub(crate) async fn resume(self, loader: &Loader) -> OwnedMutexGuard<Option<SavedWork>> {
-        let mut guard = self.work.lock_owned().await;
+        let mut guard = progress::wait_for(Awaited::OtherWork, self.work.lock_owned()).await;
         let split_count = loader.source.split_count();
         guard.take_if(|work| work.split_count != split_count);
         let work = guard.get_or_insert_with(|| SavedWork {

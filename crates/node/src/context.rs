@@ -10,6 +10,7 @@ use phantom_api::Process;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::Workers;
 use phantom_runtime::mounts::Mounts;
+use phantom_runtime::progress::Queue;
 use phantom_runtime::version::BuildId;
 use phantom_storage::{Disk, Failure, FreeSpace, Replicas, Store};
 use phantom_transport::{Address, Client, Mesh, MeshConfig, Network, Routing};
@@ -89,7 +90,7 @@ pub struct Context {
     pub stopped_runs: StoppedRuns,
     pub longest_stall: LongestStall,
     /// Held while the pieces of a job are added up for one shard.
-    pub summing: tokio::sync::Mutex<()>,
+    pub summing: Queue,
     /// The time since 1970 that a leader last gave, and when.
     pub leaders_time: Mutex<Option<(Duration, tokio::time::Instant)>>,
     /// Whether the permits of download links still hold.
@@ -100,6 +101,7 @@ pub struct Context {
     pub witness: Witness,
     pub keeping: Keeping,
     pub has_refused_a_checkpoint: AtomicBool,
+    pub has_stalled: AtomicBool,
     /// Whether it has been told to stop. Only a session subscribes to this.
     pub is_leaving: tokio::sync::watch::Sender<bool>,
     /// How the last process crashed, until a leader has been told.
@@ -140,7 +142,7 @@ impl Context {
             computing_runs: ComputingRuns::default(),
             stopped_runs: StoppedRuns::default(),
             longest_stall: LongestStall::default(),
-            summing: tokio::sync::Mutex::default(),
+            summing: Queue::new(1),
             leaders_time: Mutex::default(),
             permits: Mutex::default(),
             probes: Probes::default(),
@@ -150,6 +152,7 @@ impl Context {
             layouts: Layouts::default(),
             layouts_built: AtomicU64::default(),
             is_leaving: Default::default(),
+            has_stalled: AtomicBool::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
             padding_client: Client::new(network.clone()),

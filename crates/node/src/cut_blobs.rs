@@ -1,6 +1,6 @@
 //! Makes the [`CutBlob`]s that clients ask for, from the blobs on this node's disk.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use phantom_api::{Error, ErrorKind, Result};
@@ -9,14 +9,14 @@ use phantom_format::graph::{Malformed, Part, Piece, encode_keys};
 use phantom_protocol::{CutBlob, RunId, Snapshot};
 use phantom_runtime::checksum;
 use phantom_runtime::memory::{Precedence, with_room};
-use tokio::sync::Semaphore;
+use phantom_runtime::progress::Queue;
 
 use crate::cache::Key;
 use crate::columns::{decode_piece, numbers_of};
 use crate::context::Context;
 
 /// Each takes a thread, and a shard's ids in memory that nobody has promised it.
-static TURNS: Semaphore = Semaphore::const_new(2);
+static TURNS: LazyLock<Queue> = LazyLock::new(|| Queue::new(2));
 
 /// A cut blob's bytes, and their checksum. A client asks for its size and then for each slice, so it is cached.
 pub async fn get(node: &Arc<Context>, blob: CutBlob) -> Result<(Bytes, u32)> {
@@ -25,7 +25,7 @@ pub async fn get(node: &Arc<Context>, blob: CutBlob) -> Result<(Bytes, u32)> {
     if let Some(cached) = node.cache.get(owner, key.clone()) {
         return Ok(Arc::unwrap_or_clone(cached));
     }
-    let _turn = TURNS.acquire().await;
+    let _turn = TURNS.turn().await;
     let made = node.workers.drive_in_spare_memory(Precedence::ForClient, make(node.clone(), blob)).await;
     let bytes = Bytes::from(made.map_err(|error| ErrorKind::Unavailable.because(error))??);
     let made = (bytes.clone(), checksum(&bytes));

@@ -51,7 +51,7 @@ async fn find_unsound<'a, F: Future<Output = Result<(), Failure>>>(
         }
         let verdicts = join_all(asked.iter().map(|&want| verify(want))).await;
         for (want, failure) in asked.iter().zip(verdicts).filter_map(|(want, it)| Some((want, it.err()?))) {
-            if matches!(failure.error, Error::Unreachable(_)) {
+            if matches!(failure.error, Error::Unreachable(_) | Error::Stalled(_)) {
                 silent.insert(failure.node.clone());
             }
             report(failure.node, want.object);

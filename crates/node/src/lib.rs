@@ -20,7 +20,7 @@
 //! The `routes` of a pass say which nodes those are, and where it stores.
 //! `running` stops runs, `memory` holds them to the node's limit, and `upkeep` looks after the disk meanwhile.
 //! `health` measures the machine, so that the leader can find one that is slow, and `gauges` tell it what passes cost.
-//! The `watchdog` finds a disk that hangs.
+//! The `watchdog` finds a disk that hangs, and `stalls` finds work that is stuck for any other reason.
 //!
 //! This crate must not know where replicas belong, which job runs next, or what HTTP is.
 
@@ -76,6 +76,7 @@ mod shuffle;
 mod silences;
 mod spellings;
 mod split_writer;
+mod stalls;
 mod sum;
 mod timelines;
 mod topology;
@@ -202,9 +203,23 @@ impl Node {
         self.0.has_refused_a_checkpoint.load(Relaxed)
     }
 
+    /// Whether it has ever taken a run, a repair or another node's question to be stuck.
+    pub fn has_stalled(&self) -> bool {
+        self.0.has_stalled.load(Relaxed)
+    }
+
     /// How many layouts it has built, as opposed to having them still when they were ordered.
     pub fn layouts_built(&self) -> u64 {
         self.0.layouts_built.load(Relaxed)
+    }
+
+    /// Answers a client, unless that stalls. It then turns to the other holder.
+    async fn watched<T>(
+        &self,
+        answer: impl Future<Output = phantom_api::Result<T>>,
+    ) -> phantom_api::Result<T> {
+        let answer = self.0.workers.watched(answer).await;
+        answer.map_err(|stalled| ErrorKind::Unavailable.because(format!("the request {stalled}")))?
     }
 
     /// A blob and its checksum, if it is of those that are made on demand.
@@ -258,19 +273,27 @@ impl Blobs for Node {
     /// Needs no session: a name always means the same bytes, so an old disk can lack a blob but never
     /// hold a wrong one.
     async fn read(&self, name: &str, offset: u64, most: usize) -> phantom_api::Result<(Bytes, u32)> {
-        if let Some((bytes, checksum)) = self.made_blob(name).await? {
-            let start = bytes.len().min(offset as usize);
-            return Ok((bytes.slice(start..bytes.len().min(start.saturating_add(most))), checksum));
-        }
-        let slice = self.0.store.slice(blob_named(name)?, offset, most).await;
-        slice.map(|slice| (slice.bytes, slice.checksum)).map_err(|error| ErrorKind::NotFound.because(error))
+        self.watched(async {
+            if let Some((bytes, checksum)) = self.made_blob(name).await? {
+                let start = bytes.len().min(offset as usize);
+                return Ok((bytes.slice(start..bytes.len().min(start.saturating_add(most))), checksum));
+            }
+            let slice = self.0.store.slice(blob_named(name)?, offset, most).await;
+            slice
+                .map(|slice| (slice.bytes, slice.checksum))
+                .map_err(|error| ErrorKind::NotFound.because(error))
+        })
+        .await
     }
 
     async fn size(&self, name: &str) -> phantom_api::Result<u64> {
-        if let Some((bytes, _)) = self.made_blob(name).await? {
-            return Ok(bytes.len() as u64);
-        }
-        self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
+        self.watched(async {
+            if let Some((bytes, _)) = self.made_blob(name).await? {
+                return Ok(bytes.len() as u64);
+            }
+            self.0.store.size(blob_named(name)?).await.map_err(|error| ErrorKind::NotFound.because(error))
+        })
+        .await
     }
 }
 

@@ -10,6 +10,7 @@ use std::time::Duration;
 use phantom_protocol::Fault;
 use phantom_protocol::memory::Shares;
 use phantom_runtime::memory::Precedence;
+use phantom_runtime::progress::{self, Awaited};
 use phantom_runtime::{Workers, memory};
 use tokio::time::sleep;
 
@@ -61,11 +62,13 @@ pub async fn run_within_budget<T: Send + 'static>(
     precedence: Precedence,
     work: impl Future<Output = Result<T, Fault>> + Send + 'static,
 ) -> Result<T, Fault> {
+    let waiting = progress::awaiting(Awaited::OtherWork);
     node.stopped_runs.wait_until_gone().await;
     // Beside a run that has overdrawn and has yet to reach a safe point, this one would be stopped in its place.
     while node.computing_runs.any() && matches!(node.store.reading(|| memory::check(0)).await, Ok(Err(_))) {
         sleep(ROOM_POLL).await;
     }
+    drop(waiting);
     let workers = node.workers.clone();
     let computing = node.computing_runs.enter();
     // The coordinator counts freed memory as free, but a pass's large arrays cannot reuse it from the heap.

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use phantom_runtime::progress::{self, Awaited};
 use phantom_storage::disk::File;
 use phantom_storage::{Disk, FreeSpace};
 use tokio::time::Instant;
@@ -58,6 +59,7 @@ impl Meter {
 
     fn watch<T>(&self, call: impl FnOnce() -> T) -> T {
         let _call = self.begin();
+        let _wait = progress::blocked_on(Awaited::Disk);
         call()
     }
 

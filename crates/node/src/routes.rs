@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::{Event, Fault, Route, RouteVersion};
+use phantom_runtime::progress::{self, Awaited};
 use phantom_storage::Synced;
 use phantom_transport::Address;
 use tokio::sync::Notify;
@@ -131,8 +132,13 @@ impl LatestRoutes {
             return Err(fault);
         }
         run.report_fault(&fault, Event::Hindered(fault.clone(), version));
-        self.replaced(version).await;
+        self.await_others(version).await;
         Ok(())
+    }
+
+    /// As [`replaced`](Self::replaced), for work that has nothing else to do.
+    pub async fn await_others(&self, version: RouteVersion) {
+        progress::wait_for(Awaited::Leader, self.replaced(version)).await;
     }
 
     pub fn latest(&self) -> Routes {

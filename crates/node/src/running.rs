@@ -11,6 +11,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use phantom_runtime::memory;
 use phantom_runtime::mounts::Reader;
+use phantom_runtime::progress::Progress;
 use tokio::sync::watch;
 use tokio::task::AbortHandle;
 use tokio::time::{Instant, timeout_at};
@@ -44,11 +45,12 @@ pub struct RunHandle {
     stopped_runs: StoppedRuns,
     /// Present if it is a load.
     pub input: Option<Reader>,
+    pub progress: Progress,
 }
 
 impl RunHandle {
     pub fn new(task: AbortHandle, holders: Holders, stopped_runs: StoppedRuns) -> Self {
-        Self { task, holders, stopped_runs, input: None }
+        Self { task, holders, stopped_runs, input: None, progress: Progress::default() }
     }
 
     pub fn has_ended(&self) -> bool {

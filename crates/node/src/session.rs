@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, Term, heartbeat};
 use phantom_runtime::memory::Precedence;
+use phantom_runtime::progress::Progress;
 use phantom_storage::{Failure, Kind, Object};
 use phantom_transport::Epoch;
 use tokio::sync::{mpsc, watch};
@@ -31,7 +32,7 @@ use crate::routes::LatestRoutes;
 use crate::run::Run;
 use crate::running::{RunHandle, with_its_drivers};
 use crate::silences::Silences;
-use crate::{export, inherited, load, memory, pass, sum, upkeep};
+use crate::{export, inherited, load, memory, pass, stalls, sum, upkeep};
 
 /// How a session ended.
 pub enum Ending {
@@ -322,8 +323,15 @@ impl Session {
         let (run, holders) = Run::new(id, self.epoch, node.clone(), reports.clone());
         // Each layer below would hold another copy of it, and all of those would be on the stack at once.
         let work = with_its_drivers(&holders, Box::pin(work(run)));
-        let task = self.tasks.spawn(async move {
-            let fault = match memory::run_within_budget(&node, precedence, work).await {
+        let progress = Progress::default();
+        let watch = node.workers.watch(&progress);
+        let task = self.tasks.spawn(progress.scope(async move {
+            let outcome = tokio::select! {
+                biased;
+                outcome = memory::run_within_budget(&node, precedence, work) => outcome,
+                never = stalls::report_standstills(&node, watch, |event| reports.send(Report::Run(id, event))) => never,
+            };
+            let fault = match outcome {
                 Ok(event) => return reports.send(Report::Run(id, event)),
                 Err(fault) => fault,
             };
@@ -331,8 +339,10 @@ impl Session {
             node.has_refused_a_checkpoint.fetch_or(matches!(fault, Fault::RefusedCheckpoint(_)), Relaxed);
             reports.send(Report::Run(id, Event::Failed(fault.clone())));
             probe::investigate(&node, &reports, &fault);
-        });
-        self.runs.insert(id, RunHandle::new(task, holders, self.node.stopped_runs.clone()));
+        }));
+        let mut run = RunHandle::new(task, holders, self.node.stopped_runs.clone());
+        run.progress = progress;
+        self.runs.insert(id, run);
     }
 }
 
@@ -344,16 +354,19 @@ impl Drop for Session {
 
 /// Drops spare replicas and fetches missing ones, then reports all that is on the disk.
 async fn repair(node: Arc<Context>, reports: ReportQueue, task: RepairTask) {
-    let dropped = node.replicas.release(&task.drop).await;
-    let fetched = if task.fetch.is_empty() {
-        Ok(())
-    } else {
-        node.replicas.repair(node.store.epoch(), &task.fetch).await
+    let work = async {
+        let dropped = node.replicas.release(&task.drop).await;
+        let fetched = if task.fetch.is_empty() {
+            Ok(())
+        } else {
+            node.replicas.repair(node.store.epoch(), &task.fetch).await
+        };
+        // A disk's fault has its copies made elsewhere, while they can still be read here.
+        let rescued = node.store.rescue_rotten_tables().await;
+        let rescued = rescued.map_err(|error| Failure { node: node.config.address.clone(), error });
+        Ok(rescued.and(fetched).and(dropped)?)
     };
-    // A disk's fault has its copies made elsewhere, while they can still be read here.
-    let rescued = node.store.rescue_rotten_tables().await;
-    let rescued = rescued.map_err(|error| Failure { node: node.config.address.clone(), error });
-    let fault = rescued.and(fetched).and(dropped).err().map(Fault::from);
+    let fault = stalls::watched(&node, "a repair", work).await.err();
     reports.send(Report::Stock(upkeep::stock(&node).await, fault.clone()));
     if let Some(fault) = fault {
         probe::investigate(&node, &reports, &fault);

@@ -13,7 +13,7 @@ use crate::run::Run;
 pub async fn run(run: &Run, order: Sum) -> Result<Event, Fault> {
     let upload = run.upload();
     for route in &order.routes {
-        let _turn = run.node.summing.lock().await;
+        let _turn = run.node.summing.turn().await;
         let sum = add_up(run, &order.terms, route).await?.into_part().encode();
         upload.add(run.id.output(0).blob(route.shard, 0), sum.into(), route.replicas()?).await?;
     }

@@ -16,10 +16,10 @@ use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, Route, ShardSize, Snapshot};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::{self, Precedence};
+use phantom_runtime::progress::Queue;
 use phantom_storage::BlobId;
 use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
-use tokio::sync::Semaphore;
 use tokio::time::{Instant, sleep};
 
 use crate::columns::{self, ShardColumns};
@@ -50,13 +50,16 @@ impl Request for Excerpt {
 /// Adds the handler through which other nodes fetch this one's shards.
 pub fn serve(node: &Arc<Context>, server: Server) -> Server {
     let node = node.clone();
-    let turns = Arc::new(Semaphore::new(CUT_AT_ONCE));
+    let turns = Queue::new(CUT_AT_ONCE);
     server.handle(move |request: Excerpt, _| {
         let node = node.clone();
         let turns = turns.clone();
         async move {
-            let _turn = turns.acquire().await;
-            match cut(&node, request).await {
+            let in_turn = async {
+                let _turn = turns.turn().await;
+                cut(&node, request).await
+            };
+            match node.workers.watched(in_turn).await.unwrap_or_else(|stalled| Err(stalled.to_string())) {
                 Ok(excerpt) => (Ok(()), vec![excerpt]),
                 Err(reason) => (Err(reason), Vec::new()),
             }

@@ -34,7 +34,7 @@ pub use export::{Export, ExportFile, ExportPlan, ExportTable, ExportedResult};
 pub use health::{DiskState, Measurement, Resource, Speed, Vitals};
 pub use ids::{ClusterId, RunId, Term, used_output};
 pub use lanes::LaneSet;
-pub use liveness::{STRETCH, Silence, heartbeat};
+pub use liveness::{STILL_REPORTED_EVERY, STRETCH, Silence, heartbeat};
 pub use order::{
     Awaited, Build, EarlierCopies, ForeignResult, Haste, Like, Load, Order, Pass, Peers, RepairTask, Resumed,
     RouteVersion, Sum,

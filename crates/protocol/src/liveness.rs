@@ -11,6 +11,9 @@ const HEARTBEATS_PER_TIMEOUT: u32 = 8;
 /// How many failure timeouts of silence are borne while the cluster is [strained](crate::Order::Strained).
 pub const STRETCH: u32 = 3;
 
+/// How often a node repeats that its part of a run [stands still](crate::Event::Still).
+pub const STILL_REPORTED_EVERY: Duration = Duration::from_secs(6);
+
 /// How often each end of a session shows a sign of life.
 pub fn heartbeat(failure_timeout: Duration) -> Duration {
     failure_timeout / HEARTBEATS_PER_TIMEOUT

@@ -10,6 +10,7 @@ use phantom_format::jobs::Id;
 use phantom_format::pass::PassReport;
 use phantom_ingest::Summary;
 use phantom_layout::Census;
+use phantom_runtime::progress::Standstill;
 use phantom_storage::{Error, Failure, Object, Stock, Synced};
 use phantom_transport::{Address, Broken, Epoch};
 use serde::{Deserialize, Serialize};
@@ -248,6 +249,8 @@ pub enum Event {
     Synced(Synced, RouteVersion),
     /// Another node has failed to read back its copy of something that a load inherits.
     Unsound(Address, Object),
+    /// The node's part has long made no step, or has made one again. It is repeated while that lasts.
+    Still(Option<Standstill>),
 }
 
 /// A mount or a bucket that has left a call unanswered.
@@ -333,6 +336,8 @@ pub enum Fault {
     OutOfMemory(String),
     /// The checkpoint is another build's, or does not match its pass. The pass must start again without it.
     RefusedCheckpoint(String),
+    /// The work was stuck on this node, which may be another, or between all its members.
+    Stalled(Option<Address>, String),
 }
 
 impl Fault {
@@ -344,7 +349,7 @@ impl Fault {
     /// The node whose link or disk is to blame, if that is known.
     pub fn culprit(&self) -> Option<&Address> {
         match self {
-            Self::Network(peer, _) => peer.as_ref(),
+            Self::Network(peer, _) | Self::Stalled(peer, _) => peer.as_ref(),
             Self::Disk(node, _) => Some(node),
             _ => None,
         }
@@ -362,6 +367,7 @@ impl std::fmt::Display for Fault {
             | Self::Inaccessible(_, reason)
             | Self::OverQuota(reason)
             | Self::OutOfMemory(reason)
+            | Self::Stalled(_, reason)
             | Self::NoRoom(reason) => f.write_str(reason),
         }
     }
@@ -383,6 +389,7 @@ impl From<Failure> for Fault {
             Error::Unreachable(_) | Error::Exhausted(_) => {
                 Self::Network(Some(failure.node.clone()), failure.to_string())
             }
+            Error::Stalled(_) => Self::Stalled(Some(failure.node.clone()), failure.to_string()),
             Error::OutOfMemory(_) => Self::OutOfMemory(failure.to_string()),
             Error::Fenced { .. } => Self::Network(None, failure.to_string()),
             Error::Missing(_) | Error::Damaged(_) | Error::Incomplete(..) => {

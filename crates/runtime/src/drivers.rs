@@ -14,6 +14,7 @@ use async_task::{Runnable, ScheduleInfo, WithInfo};
 use parking_lot::Mutex;
 
 use crate::memory::spare;
+use crate::progress::{Progress, Wait};
 use crate::sleepers::Sleepers;
 
 /// A thread that has been idle for so long ends.
@@ -26,7 +27,8 @@ pub struct Drivers {
 
 #[derive(Default)]
 struct State {
-    ready: VecDeque<Runnable>,
+    /// Each counts as computing from when it is ready until its poll ends.
+    ready: VecDeque<(Runnable, Wait)>,
     sleepers: Sleepers,
     threads: usize,
     /// How many [`ExtraThread`]s there are.
@@ -48,19 +50,20 @@ impl Drivers {
     }
 
     /// Polls a future until it ends. A panic ends only that future.
-    pub fn spawn(self: &Arc<Self>, future: impl Future<Output = ()> + Send + 'static) {
+    pub fn spawn(self: &Arc<Self>, progress: Progress, future: impl Future<Output = ()> + Send + 'static) {
         let drivers = self.clone();
-        let schedule =
-            move |runnable, info: ScheduleInfo| drivers.schedule(runnable, info.woken_while_running);
+        let schedule = move |runnable, info: ScheduleInfo| {
+            drivers.schedule(runnable, progress.computing(), info.woken_while_running)
+        };
         let builder = async_task::Builder::new().propagate_panic(true);
         let (runnable, task) = builder.spawn(|()| future, WithInfo(schedule));
         task.detach();
         runnable.schedule();
     }
 
-    fn schedule(self: &Arc<Self>, runnable: Runnable, has_just_run: bool) {
+    fn schedule(self: &Arc<Self>, runnable: Runnable, computing: Wait, has_just_run: bool) {
         let mut state = self.state.lock();
-        state.ready.push_back(runnable);
+        state.ready.push_back((runnable, computing));
         if has_just_run {
             // This is the thread that ran it, which is free now.
             return;
@@ -101,8 +104,11 @@ impl Drivers {
     fn serve(&self) {
         let mut state = self.state.lock();
         loop {
-            if let Some(runnable) = state.ready.pop_front() {
-                parking_lot::MutexGuard::unlocked(&mut state, || runnable.run());
+            if let Some((runnable, computing)) = state.ready.pop_front() {
+                parking_lot::MutexGuard::unlocked(&mut state, || {
+                    runnable.run();
+                    drop(computing);
+                });
             } else if state.threads > self.most_threads + state.extra
                 || !Sleepers::sleep(&mut state, |state| &mut state.sleepers, 0, Some(IDLE_LIFE))
             {

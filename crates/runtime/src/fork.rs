@@ -19,6 +19,7 @@ use parking_lot::{Mutex, MutexGuard, RwLock};
 
 use crate::memory::signal::{self, StopSignal};
 use crate::memory::{OutOfMemory, stop};
+use crate::progress::Progress;
 use crate::sleepers::Sleepers;
 
 type Work = &'static (dyn Fn(&Turn) + Sync);
@@ -57,6 +58,7 @@ struct Fork {
     /// Whether another fork that has at least two helpers fewer wants one, and no helper is asleep.
     has_too_many: AtomicBool,
     signal: Option<StopSignal>,
+    progress: Progress,
     /// Set if a helper was stopped at the memory limit, which leaves its part of the work undone.
     failure: OnceLock<OutOfMemory>,
 }
@@ -118,6 +120,7 @@ impl Pool {
             work: RwLock::new(Some(lent)),
             has_too_many: AtomicBool::new(false),
             signal: signal::signal(),
+            progress: Progress::current().unwrap_or_default(),
             failure: OnceLock::new(),
         });
         let loan = Loan(self, &fork);
@@ -217,7 +220,7 @@ impl Fork {
         let Some(work) = *lent else { return false };
         let turn = Turn { has_too_many: Some(&self.has_too_many), has_given_way: Cell::new(false) };
         // The failure is recorded under the lock, so that the caller cannot miss it.
-        if let Err(error) = stop::catching(self.signal.clone(), || work(&turn)) {
+        if let Err(error) = stop::catching(self.signal.clone(), || self.progress.enter(|| work(&turn))) {
             self.failure.get_or_init(|| error);
         }
         turn.has_given_way.get()

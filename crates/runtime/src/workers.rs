@@ -10,8 +10,8 @@
 use std::future::poll_fn;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicI64, AtomicUsize};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -25,6 +25,7 @@ use crate::fork::{Pool, Turn};
 use crate::memory::signal::{self, StopSignal};
 use crate::memory::{self, OutOfMemory, Precedence, stop};
 use crate::mounts::Mounts;
+use crate::progress::{self, Awaited, Progress, Stalled, Watch};
 
 /// A node polls so many more drivers at once than it has compute threads, and makes so many more blocking calls. A
 /// few long ones then do not keep a short one waiting.
@@ -44,6 +45,12 @@ pub struct Workers {
     reserved_turn: Option<Arc<Semaphore>>,
     /// One for each of those calls that may be [writing](Self::writing).
     writing_turns: Option<Arc<Semaphore>>,
+    /// Follows every driver.
+    all: Progress,
+    /// Follows the drivers that belong to no request or run, such as one that makes a column for whoever needs it.
+    shared: Progress,
+    /// In a simulation, how many waits of requests and runs are left before the one that never ends.
+    frozen_wait: Option<Arc<AtomicI64>>,
 }
 
 impl Workers {
@@ -83,12 +90,45 @@ impl Workers {
             blocking_turns: None,
             reserved_turn: None,
             writing_turns: None,
+            all: Progress::default(),
+            shared: Progress::default(),
+            frozen_wait: None,
         }
     }
 
     /// As [`inline`](Self::inline), but a blocking call waits while `gate` has no permit, as it would for a disk that hangs.
     pub fn inline_behind(gate: Arc<Semaphore>) -> Self {
         Self { blocking_turns: Some(gate.clone()), reserved_turn: Some(gate), ..Self::inline() }
+    }
+
+    /// For a simulation. Each wait of a request or a run for these workers lowers the `countdown`, and the one that finds it at zero never ends.
+    pub fn freezing_at(self, countdown: Arc<AtomicI64>) -> Self {
+        Self { frozen_wait: Some(countdown), ..self }
+    }
+
+    async fn maybe_freeze(&self) {
+        let countdown =
+            self.frozen_wait.as_ref().filter(|_| Progress::current().is_some_and(|it| it.is_watched()));
+        if countdown.is_some_and(|left| left.fetch_sub(1, Relaxed) == 0) {
+            std::future::pending().await
+        }
+    }
+
+    /// Watches some `work` that these workers do.
+    pub fn watch(&self, work: &Progress) -> Watch {
+        Watch::new(work.clone(), &self.shared, self.all.clone())
+    }
+
+    /// Runs a request, and drops it if it stalls. Whoever has asked shares its progress.
+    pub fn watched<F: Future>(&self, work: F) -> impl Future<Output = Result<F::Output, Stalled>> + use<F> {
+        let Self { all, shared, .. } = self.clone();
+        // Each layer would hold another copy of it.
+        let work = Box::pin(work);
+        async move {
+            let own = Progress::default();
+            let _caller = progress::follow(&own);
+            Watch::new(own, &shared, all).run(work).await
+        }
     }
 
     /// The same workers, except that forks use only the first so many threads.
@@ -231,10 +271,15 @@ impl Workers {
         signal: Option<StopSignal>,
         driver: impl Future<Output = T> + Send + 'static,
     ) -> Result<T, OutOfMemory> {
-        let Some(drivers) = &self.drivers else { return Ok(taking_time(driver).await) };
+        self.maybe_freeze().await;
+        let caller = Progress::current();
+        let progress = caller.clone().unwrap_or_default();
+        let _followers =
+            (self.all.follow(&progress), caller.is_none().then(|| self.shared.follow(&progress)));
+        let Some(drivers) = &self.drivers else { return Ok(progress.scope(taking_time(driver)).await) };
         let (mut done, result) = oneshot::channel();
         let runtime = tokio::runtime::Handle::current();
-        drivers.spawn(async move {
+        drivers.spawn(progress.clone(), async move {
             // The future is gone, with all that it held, before its outcome is sent.
             let mut driver = Some(Box::pin(driver));
             let outcome = poll_fn(|context| {
@@ -249,7 +294,7 @@ impl Workers {
                     driver = poll.is_pending().then_some(future);
                     poll.map(Some)
                 };
-                match stop::catching(signal.clone(), poll) {
+                match progress.enter(|| stop::catching(signal.clone(), poll)) {
                     Ok(poll) => poll.map(|value| value.map(Ok)),
                     Err(error) => Poll::Ready(Some(Err(error))),
                 }
@@ -291,6 +336,7 @@ impl Workers {
     /// Runs a call that blocks on a disk.
     pub async fn blocking<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> T {
         if self.is_simulated() {
+            self.maybe_freeze().await;
             let Some(gate) = self.blocking_turns.clone().filter(|gate| gate.available_permits() == 0) else {
                 return call();
             };
@@ -299,12 +345,17 @@ impl Workers {
                 drop(gate.acquire().await);
                 call()
             };
-            return outcome_of(tokio::spawn(behind_gate)).await;
+            return progress::wait_for(Awaited::Disk, outcome_of(tokio::spawn(behind_gate))).await;
         }
+        let progress = Progress::current().unwrap_or_default();
+        // Its thread may be one that the disk holds.
+        let queueing = progress::awaiting(Awaited::Disk);
         let call = move || {
+            let _computing = progress.computing();
+            drop(queueing);
             // Such a call is never refused, but on a node that runs nothing it is what sheds the caches.
             memory::shed_if_short();
-            call()
+            progress.enter(call)
         };
         let Some(turns) = self.blocking_turns.clone() else { return outcome_of(spawn_blocking(call)).await };
         // The turn is awaited in a task of its own, or a caller that is busy elsewhere could sit on one.
@@ -322,7 +373,7 @@ impl Workers {
     ) -> T {
         // In a task of its own it is no part of the caller's work, which can then be stopped without it.
         let workers = self.clone();
-        outcome_of(tokio::spawn(async move { workers.drive(async { call() }).await })).await
+        outcome_of(tokio::spawn(progress::carry(async move { workers.drive(async { call() }).await }))).await
     }
 
     /// As [`blocking`](Self::blocking), for a call that may write to the disk. Such calls leave one thread to the others,
@@ -331,10 +382,10 @@ impl Workers {
         let Some(turns) = self.writing_turns.clone() else { return self.blocking(call).await };
         let workers = self.clone();
         let in_turn = async move {
-            let _turn = turns.acquire().await;
+            let _turn = progress::wait_for(Awaited::Disk, turns.acquire()).await;
             workers.blocking(call).await
         };
-        outcome_of(tokio::spawn(in_turn)).await
+        outcome_of(tokio::spawn(progress::carry(in_turn))).await
     }
 
     /// Drops a file, which may wait for its disk, without holding up the caller's runtime.
@@ -371,5 +422,6 @@ async fn taking_time<T>(driver: impl Future<Output = T>) -> T {
             Some(value) => return value,
             None => tokio::time::sleep(POLLS * Duration::from_millis(1)).await,
         }
+        progress::raise();
     }
 }

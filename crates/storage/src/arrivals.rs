@@ -60,10 +60,8 @@ impl Arrivals {
 impl Drop for Arrivals {
     /// Dropping a draft deletes its file, and the thread that serves sockets must not wait for a disk.
     fn drop(&mut self) {
-        if let (true, Ok(runtime)) = (self.is_open, tokio::runtime::Handle::try_current()) {
-            let slot = self.draft.clone();
-            let workers = self.store.workers().clone();
-            runtime.spawn(async move { workers.writing(move || drop(slot.lock().take())).await });
+        if self.is_open {
+            self.store.workers().close(std::mem::take(&mut self.draft));
         }
     }
 }

@@ -49,6 +49,9 @@ pub enum Error {
     /// The node's memory limit leaves no room for a pack's table. The disk is not at fault.
     #[error("the table that locates a pack's blobs does not fit: {0}; raise --memory or add nodes")]
     OutOfMemory(String),
+    /// The node has given the request up, since it made no progress there.
+    #[error("a request {0}")]
+    Stalled(String),
 }
 
 impl Error {

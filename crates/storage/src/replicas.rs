@@ -142,7 +142,11 @@ impl Replicas {
             }
             // A holder that could not be reached is the better explanation: it may still have the blob.
             Err(failures) => Err(failures.into_iter().fold(failure, |earlier, later| {
-                if matches!(earlier.error, Error::Unreachable(_)) { earlier } else { later }
+                if matches!(earlier.error, Error::Unreachable(_) | Error::Stalled(_)) {
+                    earlier
+                } else {
+                    later
+                }
             })),
         }
     }
@@ -352,7 +356,7 @@ fn damaged_at(holder: &Address, id: BlobId) -> Failure {
 
 /// Whether a holder did not answer. A list of shards ends there, because each of the rest would cost a timeout.
 fn is_unreachable<T>(outcome: &Result<T, Failure>) -> bool {
-    matches!(outcome, Err(Failure { error: Error::Unreachable(_), .. }))
+    matches!(outcome, Err(Failure { error: Error::Unreachable(_) | Error::Stalled(_), .. }))
 }
 
 /// The first failure of two, unless that would hide that a holder [did not answer](is_unreachable).

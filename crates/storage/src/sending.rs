@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use phantom_runtime::progress::{self, Awaited};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, oneshot};
 use tokio::time::timeout;
 
@@ -44,7 +45,7 @@ impl SendLimit {
             return Room::default();
         }
         let units = bytes.div_ceil(UNIT).min(self.units.into()) as u32;
-        Room(self.free.clone().acquire_many_owned(units).await.ok())
+        Room(progress::wait_for(Awaited::OtherWork, self.free.clone().acquire_many_owned(units)).await.ok())
     }
 }
 

@@ -118,12 +118,18 @@ impl Store {
         self.add_handler::<Put>(server)
     }
 
+    /// Carries out an operation, unless it stalls.
+    async fn apply<O: Operation>(self, operation: O, bulk: Vec<Bytes>) -> Reply<O> {
+        let reply = self.workers().watched(operation.apply(&self, bulk)).await;
+        reply.map_err(|stalled| Error::Stalled(stalled.to_string()))?
+    }
+
     fn add_handler<O: Operation>(&self, server: Server) -> Server {
         let store = self.clone();
         server.handle(move |operation: O, bulk| {
             let store = store.clone();
             async move {
-                match operation.apply(&store, bulk).await {
+                match store.apply(operation, bulk).await {
                     Ok((value, bulk)) => (Ok(value), bulk),
                     Err(error) => (Err(error), Vec::new()),
                 }

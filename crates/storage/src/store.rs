@@ -116,7 +116,12 @@ impl Store {
                 relief: Mutex::default(),
             })
         };
-        Ok(Self { inner: Arc::new(workers.blocking(open).await?), workers })
+        #[expect(
+            clippy::disallowed_methods,
+            reason = "a node that cannot open its disk has nothing else to do"
+        )]
+        let inner = workers.blocking(open).await?;
+        Ok(Self { inner: Arc::new(inner), workers })
     }
 
     /// Hands blobs to the disk without waiting for it, unless `epoch` is over.
@@ -535,6 +540,7 @@ impl Store {
     }
 
     /// Makes a `call` that may write to the disk. It fails only if the disk has been [given up](Self::give_up_waiting).
+    #[expect(clippy::disallowed_methods, reason = "this is the way to the disk")]
     pub async fn writing<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Result<T> {
         let mut is_given_up = self.inner.is_given_up.subscribe();
         tokio::select! {
@@ -545,6 +551,7 @@ impl Store {
     }
 
     /// The same for a call that changes nothing, or that only needs one of the disk's threads.
+    #[expect(clippy::disallowed_methods, reason = "this is the way to the disk")]
     pub async fn reading<T: Send + 'static>(&self, call: impl FnOnce() -> T + Send + 'static) -> Result<T> {
         if self.inner.has_stuck_read.load(SeqCst) {
             return Err(hangs());
@@ -559,14 +566,17 @@ impl Store {
                 self.inner.has_stuck_read.store(*is_given_up.borrow(), SeqCst);
             }
         };
+        let caller = Arc::new(());
+        let has_caller = Arc::downgrade(&caller);
         let read = move || {
-            let outcome = call();
+            // One whose caller has gone while it waited for a thread would only hold up the others.
+            let outcome = (has_caller.strong_count() > 0).then(call);
             inner.has_stuck_read.store(false, SeqCst);
             outcome
         };
         tokio::select! {
             biased;
-            outcome = self.workers.blocking(read) => Ok(outcome),
+            outcome = self.workers.blocking(read) => Ok(outcome.expect("its caller is here")),
             () = give_up => Err(hangs()),
         }
     }

@@ -12,6 +12,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
+use phantom_runtime::progress;
 use phantom_transport::Address;
 use tokio::sync::Semaphore;
 use tokio::task::{JoinError, JoinSet};
@@ -103,10 +104,10 @@ impl Upload {
             let charged = batch.bytes.clamp(window_bytes / MOST_BATCHES, window_bytes);
             let permits = self.window.clone().acquire_many_owned(charged as u32).await;
             let put = self.put(node.clone(), batch, Vec::new());
-            self.state.lock().in_flight.spawn(async move {
+            self.state.lock().in_flight.spawn(progress::carry(async move {
                 let _permits = permits;
                 put.await
-            });
+            }));
         }
         Ok(())
     }

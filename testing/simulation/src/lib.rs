@@ -7,7 +7,7 @@
 //! - A `client` carries out a `workload`, while an adversary injects `faults`.
 //! - The `oracle` checks what the client is told against the reference implementation and against the disks. A `ledger` checks
 //!   the answers about single accounts, and `commits` checks the disks as each write reaches the catalogue.
-//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `segments`, `sickness`, `silences`, `slowness`, `starvation` and `voters` put these together into runs,
+//! - `scenario`, `away`, `copies`, `cramped`, `greetings`, `history`, `keepers`, `links`, `loading`, `nights`, `racks`, `restarts`, `segments`, `sickness`, `silences`, `slowness`, `stalls`, `starvation` and `voters` put these together into runs,
 //!   and each run returns a `tally` of what happened.
 //!
 //! All randomness comes from the seed, so a change in the order of random draws changes what every seed does.
@@ -52,6 +52,7 @@ mod segments;
 mod sickness;
 mod silences;
 mod slowness;
+mod stalls;
 mod starvation;
 mod store;
 mod tally;
@@ -112,6 +113,7 @@ pub use silences::{
     Cost, Silence, UNSAVED, cost_of_silence, silence_beside_early_jobs, silent_node_is_drained,
 };
 pub use slowness::{Ailment, slow_nodes_during};
+pub use stalls::{every_link_crawls, one_wait_freezes};
 pub use starvation::setbacks_when_starved;
 pub use tally::Tally;
 pub use voters::{

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -83,6 +84,8 @@ pub struct World {
     limits: Vec<Option<u64>>,
     /// By node. Its disk hangs while this has no permit.
     pub disk_gates: Vec<Arc<Semaphore>>,
+    /// Counts down the waits of all nodes' requests and runs. The one that finds it at zero never ends.
+    pub waits_before_freeze: Arc<AtomicI64>,
     /// By host, unless it is down.
     pub processes: Vec<Option<Running>>,
     /// By host. How often a process has been started.
@@ -142,6 +145,7 @@ impl World {
             backend: Arc::default(),
             disks: (0..shape.nodes).map(|_| MemoryDisk::default()).collect(),
             limits,
+            waits_before_freeze: Arc::new(i64::MAX.into()),
             disk_gates: (0..shape.nodes).map(|_| Arc::new(Semaphore::new(1))).collect(),
             processes: (0..shape.nodes + shape.coordinators).map(|_| None).collect(),
             starts: vec![0; shape.nodes + shape.coordinators],
@@ -222,6 +226,8 @@ impl World {
             process.host.run_for(step).with_context(|| format!("host {host}"))?;
             if let Role::Node(node) = &process.role {
                 ensure!(!node.has_refused_a_checkpoint(), "host {host} has refused a checkpoint");
+                let may_stall = self.waits_before_freeze.load(Relaxed) < 0;
+                ensure!(may_stall || !node.has_stalled(), "host {host} has taken sound work to be stuck");
             }
             if process.main.is_finished() {
                 process.host.runtime.block_on(&mut process.main)??;
@@ -301,7 +307,8 @@ impl World {
             build_id: phantom_runtime::version::BuildId([0; 16]),
         };
         let disk = Arc::new(self.disks[id].clone());
-        let workers = Workers::inline_behind(self.disk_gates[id].clone());
+        let workers =
+            Workers::inline_behind(self.disk_gates[id].clone()).freezing_at(self.waits_before_freeze.clone());
         let (node, run) = phantom_node::start(config, network, listener, disk, workers).await?;
         Ok((Role::Node(node), tokio::spawn(futures::FutureExt::map(run, Ok))))
     }

@@ -21,6 +21,9 @@ impl Cluster {
         if let Event::Saved(bytes) = event {
             return self.activity.note_saved(run, bytes);
         }
+        if let Event::Still(standstill) = event {
+            return self.note_standstill(run, node, standstill);
+        }
         if let Event::SplitStored(split, holders) = &event {
             return self.note_stored_split(run, *split, holders);
         }
@@ -40,6 +43,7 @@ impl Cluster {
         if let Some((work, milestone)) = self.runs.hear(run, node, event, self.cx.now()) {
             if let Milestone::Failed(fault) | Milestone::Hindered(fault) = &milestone {
                 self.judge_link(&work, node, fault);
+                self.blame_for_stall(fault);
                 self.members.avoid_bad_disks(self.runs.bad_disks_mut(&work), fault);
             }
             match (work, milestone) {

@@ -16,6 +16,7 @@
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out, and [`durability`]: when that may be confirmed;
+//! - [`stalls`]: attempts that make no progress;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
 //! - [`load_records`]: what lets a load outlive its leader;
@@ -64,6 +65,7 @@ mod segments;
 mod sides;
 mod slow;
 mod splits;
+mod stalls;
 mod standings;
 mod stocks;
 #[cfg(test)]
@@ -129,6 +131,7 @@ pub struct Cluster {
     precautions: precautions::Precautions,
     /// While nodes are being restarted, and work has not had its turn.
     stall: Option<restarts::Stall>,
+    stalls: stalls::Stalls,
     /// The attempts whose answers wait for repair.
     held_commits: BTreeSet<RunId>,
     reviewed_at: Duration,
@@ -189,6 +192,7 @@ impl Cluster {
             checks_invariants: config.checks_invariants,
             precautions: Default::default(),
             stall: None,
+            stalls: Default::default(),
             held_commits: BTreeSet::new(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
@@ -234,6 +238,7 @@ impl Cluster {
             set_aside: self.tables.set_aside.report(),
             waiting: self.awaited_by_catalogue(),
             voters: self.history.voters(),
+            stalled: self.stalled_work(),
             expected_finish: self.scheduler.seconds_left(self.view()).map(after),
             ..Status::default()
         }
@@ -304,6 +309,7 @@ impl Cluster {
             self.write_off_lost_origins();
             self.dependants.wake_stranded();
             self.ask_again_for_checkpoints();
+            self.review_standstills();
             self.exports.forget_old_outcomes(now);
             if !self.members.is_in_flux() {
                 self.replication.forget_departures();

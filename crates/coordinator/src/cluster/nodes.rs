@@ -82,7 +82,10 @@ impl Cluster {
             Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
             Report::Permit(_) => {}
             Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
-            Report::Silent(peer, silence) => self.on_silent_peer(node, &peer, silence),
+            Report::Silent(peer, silence) => {
+                self.stalls.silence_at = Some(self.cx.now());
+                self.on_silent_peer(node, &peer, silence);
+            }
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
                     self.members.note_reached(node, peer);

@@ -33,6 +33,12 @@ impl Membership {
         self.has_news = true;
     }
 
+    /// Quarantines a node on which work was stuck.
+    pub fn note_stall(&mut self, node: NodeId, reason: &str) {
+        self.roster.node_mut(node).quarantine(Some(reason.into()), self.now);
+        self.has_news = true;
+    }
+
     /// If the storing ring has one rack only because the nodes of the others rest, those nodes, each with when it last refused.
     pub fn resting_racks(&self) -> Vec<(NodeId, Duration)> {
         let resting = self.adding_a_rack_to(self.storing_ring.nodes(), self.roster.fit());

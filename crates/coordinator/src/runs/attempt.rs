@@ -288,6 +288,11 @@ impl Attempt {
         self.unfinished.is_empty()
     }
 
+    /// The members that have yet to.
+    pub fn unfinished(&self) -> impl Iterator<Item = NodeId> {
+        self.unfinished.iter().copied()
+    }
+
     /// Whether every member has stored a snapshot or an answer that has yet to be committed.
     pub fn awaits_commit(&self) -> bool {
         match &self.progress {

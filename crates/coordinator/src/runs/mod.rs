@@ -299,6 +299,7 @@ impl Runs {
         match fault {
             Fault::Network(..) | Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::Inaccessible(..) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
+            Fault::Stalled(..) => self.count_stall(attempt.work.clone()),
             Fault::OutOfMemory(_) if attempt.has_run_alone && attempt.follows.is_empty() => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
                 let (count, counted_at) = self.faults.entry(attempt.work.clone()).or_default();

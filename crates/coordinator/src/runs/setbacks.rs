@@ -9,6 +9,9 @@ use std::time::Duration;
 use super::{Attempt, Runs, Work};
 use crate::ids::NodeId;
 
+/// Work that has stalled so often, each time for twice as long, is given up.
+const STALL_LIMIT: u32 = 5;
+
 /// What has interrupted one piece of work since it last made progress.
 #[derive(Default)]
 pub(super) struct Setbacks {
@@ -22,6 +25,7 @@ pub(super) struct Setbacks {
     ready_at: Option<Duration>,
     /// The nodes whose disks its next attempt is to do without.
     bad_disks: BTreeSet<NodeId>,
+    stalls: u32,
 }
 
 impl Runs {
@@ -64,6 +68,17 @@ impl Runs {
                 it.refusals.contains_key(&node) && it.ready_at.is_none_or(|ready_at| ready_at <= refused_at)
             })
         })
+    }
+
+    /// Says whether to give the work up.
+    pub(super) fn count_stall(&mut self, work: Work) -> bool {
+        let stalls = &mut self.setbacks.entry(work).or_default().stalls;
+        *stalls = STALL_LIMIT.min(*stalls + 1);
+        *stalls == STALL_LIMIT
+    }
+
+    pub fn stalls_of(&self, work: &Work) -> u32 {
+        self.setbacks.get(work).map_or(0, |it| it.stalls)
     }
 
     /// The nodes whose disks the next attempt at some work is to do without.

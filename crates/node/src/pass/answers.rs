@@ -17,6 +17,7 @@ use futures::future::try_join_all;
 use phantom_api::MAX_SAMPLED_ID_BYTES;
 use phantom_format::jobs::Id;
 use phantom_protocol::{Answer, Answers, Event, Fault, PassReport, RouteVersion};
+use phantom_runtime::progress::{self, Awaited};
 use tokio::sync::{mpsc, oneshot, watch};
 
 use super::Requests;
@@ -102,6 +103,7 @@ impl Writer {
                 }
                 continue;
             }
+            let _wait = self.has_finished.then(|| progress::awaiting(Awaited::Leader));
             tokio::select! {
                 biased;
                 Some(news) = inbox.recv() => self.take_in(news).await?,

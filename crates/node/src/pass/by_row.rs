@@ -97,6 +97,6 @@ pub async fn run(
         };
         let ((), version) = routes.store(run, store).await?;
         run.report(Event::Finished(vec![(LANE, answer.clone())], cost.clone(), version));
-        routes.replaced(version).await;
+        routes.await_others(version).await;
     }
 }

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use phantom_engine::{Answer, Keeper};
 use phantom_protocol::{Event, Fault, LaneSet, Pass, PassReport};
 use phantom_runtime::memory::has_to_spare;
+use phantom_runtime::progress;
 use phantom_storage::{Object, Synced};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::task::JoinSet;
@@ -71,10 +72,10 @@ impl NodeKeeper {
         let writer = Writer::new(run.clone(), graph.clone(), order.sharing, routes.clone(), requests.clone());
         let writer_faults = faults.clone();
         let mut writing = JoinSet::new();
-        writing.spawn(async move {
+        writing.spawn(progress::carry(async move {
             let Err(fault) = writer.run(inbox).await;
             let _ = writer_faults.try_send(fault);
-        });
+        }));
         let keeper = Self {
             run: run.clone(),
             routes,
@@ -169,7 +170,7 @@ impl Keeper for NodeKeeper {
         let (ended, end) = oneshot::channel::<()>();
         let mut saving = self.saving.lock();
         while saving.try_join_next().is_some() {}
-        saving.spawn(async move {
+        saving.spawn(progress::carry(async move {
             // The states come only once, so if the routes change meanwhile this checkpoint is given up.
             let states = Mutex::new(Some(states));
             let store =
@@ -180,7 +181,7 @@ impl Keeper for NodeKeeper {
                 Err(fault) => drop(faults.try_send(fault)),
             }
             drop(ended);
-        });
+        }));
         end.map(drop).boxed()
     }
 

@@ -2,6 +2,7 @@
 
 use phantom_protocol::{Build, Event, Report, RunId};
 use phantom_runtime::memory::Precedence;
+use phantom_runtime::progress;
 use tokio::sync::oneshot;
 
 use super::Session;
@@ -21,6 +22,7 @@ impl Preparation {
     }
 
     async fn end(mut self) {
+        let _following = progress::follow(&self.run.progress);
         _ = (&mut self.ended).await;
     }
 }

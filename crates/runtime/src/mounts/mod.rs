@@ -31,6 +31,7 @@ pub use self::roots::LazyRoots;
 pub use self::table::MountTable;
 use crate::Workers;
 use crate::drivers::ExtraThread;
+use crate::progress::{self, Awaited};
 
 /// A mount is *silent* once it has left a call unanswered for so long.
 pub const SILENCE: Duration = Duration::from_secs(10);
@@ -126,7 +127,8 @@ impl Mounts {
                 return turn;
             }
             // A mount may fall silent meanwhile, which frees the others that share a turn with it, or allows an extra one.
-            let _ = timeout(SILENCE / 10, change).await;
+            let place = Awaited::Mount(Vec::from_iter(turn.names.iter().cloned()).join(AND));
+            let _ = progress::wait_for(place, timeout(SILENCE / 10, change)).await;
         }
     }
 }

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::call::Call;
 use super::{MountTable, Mounts, Names, SILENCE};
+use crate::progress::Progress;
 
 /// A poll that has had its turn for so long should end if that is wanted.
 const SHORTEST_TURN: Duration = Duration::from_millis(20);
@@ -78,7 +79,8 @@ impl Reader {
             drop(open);
         };
         let workers = reading.mounts.workers.clone();
-        reading.runtime.spawn(async move { workers.drive(close).await });
+        // Nobody waits for it, so it has a scope of its own.
+        reading.runtime.spawn(Progress::default().scope(async move { workers.drive(close).await }));
     }
 
     /// Whether the present poll should end soon, because other work waits for a turn at one of its mounts.

@@ -43,6 +43,10 @@ pub async fn status(State(server): Shared, caller: Extension<Caller>) -> Reply<S
     if caller.user().is_some() {
         // A reason may quote its record, which may be anyone's.
         status.set_aside.iter_mut().for_each(|record| record.reason = "only the operator is told why".into());
+        for stalled in &mut status.stalled {
+            stalled.work = "some work".into();
+            stalled.waits_for = Some("what only the operator is told".into());
+        }
     }
     Ok(Json(status))
 }

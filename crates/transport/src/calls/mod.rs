@@ -22,6 +22,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use phantom_runtime::progress::{self, Awaited};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -102,6 +103,7 @@ impl Client {
         request: &R,
         bulk: &[Bytes],
     ) -> Result<(R::Response, Vec<Bytes>), CallError> {
+        let _wait = progress::awaiting(Awaited::Peer(peer.as_str().into()));
         let mut silence = Duration::ZERO;
         loop {
             let error = match self.call_once(peer, request, bulk).await {

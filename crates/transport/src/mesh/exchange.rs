@@ -6,6 +6,7 @@ use std::fmt;
 use std::ops::Deref;
 use std::sync::Arc;
 
+use phantom_runtime::progress::{self, Awaited};
 use serde::{Deserialize, Serialize};
 
 use super::channel::Channel;
@@ -132,7 +133,8 @@ impl Exchange {
     /// Waits until there may be room, a batch, a departure or a breakage that there was not when it last
     /// returned. After arrival, a few small batches may be announced together. One task at a time may wait.
     pub async fn changed(&self) {
-        self.channel().changed.notified().await;
+        progress::wait_for(Awaited::Members, self.channel().changed.notified()).await;
+        progress::raise();
     }
 
     /// Arrives, passes the superstep's remaining batches to `consume`, and departs.

@@ -15,3 +15,4 @@ mod seats;
 mod seeds;
 mod sick_disks;
 mod silences;
+mod stalls;

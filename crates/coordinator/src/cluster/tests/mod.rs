@@ -77,6 +77,7 @@ mod slow;
 mod sources;
 mod splits;
 mod stakes;
+mod stalls;
 mod stolen;
 mod stolen_nights;
 mod synced;
