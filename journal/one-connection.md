@@ -73,6 +73,8 @@ So there is no flag for it. The rest of the rule:
 
 ## 3. A count that only work raises
 
+**This was [built in a simpler form](bugs/stuck-waits-never-end.md),** in which work is judged only on the node where it runs.
+
 `runtime/progress.rs` has all of it. Each request, run and repair task has a `Progress`. It is ambient, as the stop signal is: `Workers` carries it to drivers, forks and blocking calls, so no signature changes.
 
 ```rust

@@ -1,11 +1,16 @@
-# `--top` and `edges` fail while each side of a cut has both copies of some shard
+# `--top` and `edges` failed while each side of a cut had both copies of some shard
 
-**State:** open. **Found by** an independent check of clients' records against the promises.
+**State:** mended. **Found by** an independent check of clients' records against the promises.
 
-**How it shows.** Three of seven machines without rack labels are cut off from the others, and all reach the leader. `result --out` works. `result --top` had no answer in 45 s, and fails after two minutes.
+**How it showed.** Three of seven machines without rack labels were cut off from the others, and all reached the leader. `result --out` worked. `result --top` had no answer in 45 s, and failed after two minutes.
 
-**Cause.** `routes_on_either_side` in `crates/coordinator/src/queries/results.rs` gives one node the routes of [one side](rows-across-cut.md), and nobody joins the answers of two.
+**Cause.** `routes_on_either_side` in `crates/coordinator/src/queries/results.rs` gave one node the routes of [one side](rows-across-cut.md). And only runs probed a silent peer, so on an idle cluster the cut was never known.
 
-**The fix to try.** Ask each side for its shards, and join the answers on the leader.
+**Fix.** If only both sides together have every shard, the routes name both. The leader tells all nodes who sits out, and passes on the questions that cross the cut (`crates/transport/src/calls/relay.rs`). A question that fails for a silent peer has that probed.
+Joining the two sides' answers on the leader was rejected: paths, names of ids and `--latest` each take several rounds, and every one would have needed its own join.
 
-**Test.** `a_query_can_read_every_shard_although_each_side_of_a_cut_has_both_copies_of_some` in `crates/coordinator/src/cluster/tests/wide_cuts.rs` is expected to fail.
+**Test.** `questions_are_answered_while_neither_side_of_a_cut_has_every_shard` in the simulation, and `a_query_can_read_every_shard_although_each_side_of_a_cut_has_both_copies_of_some`, which was expected to fail.
+
+**Cost.** `WIRE` rises. During such a cut the candidates for an answer pass through the leader, and no timelines are built.
+
+**Still so.** A column that no job or download has named before cannot be gathered across the cut, so `--with` may wait for the link.

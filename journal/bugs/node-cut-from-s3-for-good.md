@@ -33,4 +33,6 @@ stayed within 96 MiB. A writer that woke after its export had ended changed noth
 - A machine that had recovered stayed on the list. So a load on two machines failed if one hung for a minute and the other lacked the folder, where it used to wait. If the list would hold most
   machines, the earlier ones are now tried again, in exports too.
 
-**What is left.** [The leader](leader-cut-from-input.md) must reach the store itself, or give way to a standby that does. Machines that take long to fail, and do so one after another, can still fail a load or an export if there are three.
+**What is left.** [The leader](leader-cut-from-input.md) must reach the store itself, or give way to a standby that does. Machines that take long to fail, one after another, failed a load or an export if there were three.
+Such attempts no longer count if the store has served the others: for a load in the same attempt, and for an export if most machines have staged a file and this one has not. See `machines_that_slowly_lose_the_input_in_turn_are_all_left_out_while_the_others_read_it`
+and `machines_that_are_slow_to_find_the_destination_gone_are_all_left_out_if_it_has_served_most`.

@@ -75,7 +75,7 @@ fn describe(status: &Status) -> String {
     }
     for StalledWork { work, seconds, node, waits_for } in &status.stalled {
         let waits_for = waits_for.as_deref().unwrap_or("nothing that it can name");
-        text += &format!("\nFor {seconds} s {work} has made no progress: {node} waits for {waits_for}.");
+        text += &format!("\nFor {seconds} s {work} has stood still: {node} waits for {waits_for}.");
     }
     for SetAside { record, reason } in &status.set_aside {
         text += &format!("\nThe catalogue's record {record} is set aside: {reason}.");

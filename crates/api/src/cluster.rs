@@ -45,7 +45,7 @@ pub struct Status {
     /// what the passes on their snapshots have cost so far, and leaves out jobs that wait for another's result.
     #[serde(default)]
     pub expected_finish: Option<u64>,
-    /// The work that has made no progress on any node for about 20 s or more, up to 100 pieces of it.
+    /// The work whose nodes have all done nothing for it but wait for about 20 s or more, up to 100 pieces of it.
     #[serde(default)]
     pub stalled: Vec<StalledWork>,
 }

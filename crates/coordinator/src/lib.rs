@@ -218,7 +218,7 @@ pub fn start(
     let failure_timeout = config.failure_timeout;
     let callers = Arc::new(sessions::Callers::default());
     let noted_callers = callers.clone();
-    let server = Server::new().sessions(move |orders, reports| {
+    let server = Server::new().relaying(coordinator.nodes.clone()).sessions(move |orders, reports| {
         sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);

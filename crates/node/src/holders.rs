@@ -10,12 +10,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Fault, Route};
 use phantom_runtime::holders::first_answer;
 use phantom_runtime::memory::Precedence;
-use phantom_runtime::progress::{self, Progress, Queue};
+use phantom_runtime::progress::Queue;
 use phantom_transport::{Address, Client, Request, Server};
 use tokio::time::sleep;
 
 use crate::context::Context;
-use crate::stalls;
+use crate::{probe, stalls};
 
 /// How many other nodes a node asks at once.
 const ASKED_AT_ONCE: usize = 16;
@@ -26,47 +26,23 @@ const ANSWERED_AT_ONCE: usize = 2;
 /// The head start of a holder when asking twice costs little. A dead one refuses at once, but a frozen one is silent.
 pub const HEAD_START: Duration = Duration::from_secs(1);
 
-/// When the next holder is asked as well.
-#[derive(Clone, Copy)]
-pub enum HeadStart {
-    /// After so long.
-    Fixed(Duration),
-    /// Once the first has made no step for so long. It is for questions that cost too much to be answered twice.
-    WhileAdvancing(Duration),
-}
-
-impl From<Duration> for HeadStart {
-    fn from(time: Duration) -> Self {
-        Self::Fixed(time)
-    }
-}
-
-impl HeadStart {
-    async fn elapse(self, holder: &Progress) {
-        match self {
-            Self::Fixed(time) => sleep(time).await,
-            Self::WhileAdvancing(time) => holder.stands_still_for(time).await,
-        }
-    }
-}
-
 /// Calls `ask` for the first source of each route, and for the later ones too if that fails or takes longer than its `head_start`.
 /// Returns all their answers, in no order.
 pub async fn ask_holders<T: Send, F>(
     routes: Vec<Route>,
-    head_start: impl Into<HeadStart>,
+    head_start: Duration,
     ask: impl Fn(Address, Vec<Route>) -> F + Sync,
 ) -> Result<Vec<T>, Fault>
 where
     F: Future<Output = Result<Vec<T>, Fault>> + Send,
 {
-    ask_sources(routes, head_start.into(), &ask, 0).await
+    ask_sources(routes, head_start, &ask, 0).await
 }
 
 /// Asks each shard's source at position `choice`, and the later ones if that fails.
 fn ask_sources<'a, T: Send + 'a, F>(
     routes: Vec<Route>,
-    head_start: HeadStart,
+    head_start: Duration,
     ask: &'a (impl Fn(Address, Vec<Route>) -> F + Sync),
     choice: usize,
 ) -> BoxFuture<'a, Result<Vec<T>, Fault>>
@@ -83,14 +59,12 @@ where
         };
         // The later sources count as one holder, since they may differ from shard to shard.
         let has_later = routes.iter().all(|route| route.sources.len() > choice + 1);
-        let first = Progress::default();
-        let _following = progress::follow(&first);
         let ask = |place| match place {
-            0 => Either::Left(first.scope(ask(source.clone(), routes.clone()))),
+            0 => Either::Left(ask(source.clone(), routes.clone())),
             _ => Either::Right(ask_sources(routes.clone(), head_start, ask, choice + 1)),
         };
         let is_final = |fault: &Fault| matches!(fault, Fault::Input(_));
-        match first_answer(1 + usize::from(has_later), ask, |_| head_start.elapse(&first), is_final).await {
+        match first_answer(1 + usize::from(has_later), ask, |_| sleep(head_start), is_final).await {
             Ok((_, answers)) => Ok(answers),
             Err(mut faults) => Err(faults.pop().expect("a holder was asked")),
         }
@@ -108,7 +82,7 @@ pub async fn call<R, T>(
 where
     R: Request<Response = Result<T, Fault>>,
 {
-    let reply = client.call_bulk(holder, request, bulk).await;
+    let reply = client.call_around_cut(holder, request, bulk).await;
     let (answer, bulk) = reply.map_err(|error| Fault::Network(Some(holder.clone()), error.to_string()))?;
     Ok((answer?, bulk))
 }
@@ -145,7 +119,13 @@ where
             };
             match stalls::watched(&node, "a request", in_turn).await {
                 Ok((answer, bulk)) => (Ok(answer), bulk),
-                Err(fault) => (Err(fault), Vec::new()),
+                Err(fault) => {
+                    // No run may have met the cut that has made it fail.
+                    if let Some(reports) = node.permits.lock().leader() {
+                        probe::investigate(&node, reports, &fault);
+                    }
+                    (Err(fault), Vec::new())
+                }
             }
         }
     })

@@ -99,9 +99,8 @@ impl Question {
             let answers = self.answer_here(node, &stored_here).await?;
             Ok(Vec::from_iter(stored_here.iter().map(|route| route.shard).zip(answers)))
         };
-        // A second holder has to reshape the columns all over again, so it is not asked while the first is at work.
-        let head_start =
-            holders::HeadStart::WhileAdvancing(watchdog::patience(node.config.failure_timeout) / 2);
+        // A second holder has to reshape the columns all over again, so the first has as long as a disk would.
+        let head_start = watchdog::patience(node.config.failure_timeout);
         let ask_elsewhere =
             ask_holders(stored_elsewhere, head_start, |source, routes| self.ask_source(node, source, routes));
         let (remote, local) = futures::try_join!(ask_elsewhere, answer_here)?;

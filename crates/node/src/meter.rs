@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_runtime::progress::{self, Awaited};
-use phantom_storage::disk::File;
+use phantom_storage::disk::{DeviceWrites, File};
 use phantom_storage::{Disk, FreeSpace};
 use tokio::time::Instant;
 
@@ -151,6 +151,10 @@ impl Disk for MeteredDisk {
 
     fn check_place(&self) -> io::Result<()> {
         self.meter.watch(|| self.disk.check_place())
+    }
+
+    fn device_writes(&self) -> Option<DeviceWrites> {
+        self.disk.device_writes()
     }
 
     fn free_space(&self) -> Option<FreeSpace> {

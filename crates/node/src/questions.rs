@@ -25,6 +25,10 @@ impl<Answer> Questions<Answer> {
         Self { leader, waiting: VecDeque::new() }
     }
 
+    pub fn leader(&self) -> Option<&ReportQueue> {
+        self.leader.as_ref()
+    }
+
     /// There is no answer without a leader, or if its session ends first.
     pub fn ask(&mut self, question: Report) -> impl Future<Output = Option<Answer>> + use<Answer> {
         let (asker, answer) = oneshot::channel();

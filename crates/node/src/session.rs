@@ -15,7 +15,7 @@ use phantom_protocol::{Event, Fault, Order, RepairTask, Report, RunId, STRETCH, 
 use phantom_runtime::memory::Precedence;
 use phantom_runtime::progress::Progress;
 use phantom_storage::{Failure, Kind, Object};
-use phantom_transport::Epoch;
+use phantom_transport::{Address, Detour, Epoch};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use tracing::warn;
@@ -53,7 +53,7 @@ pub async fn follow(node: &Arc<Context>, connection: Connection) -> Ending {
         if !leader::record_cluster(node, cluster).await {
             return Ending::Disconnected;
         }
-        let mut session = Session::new(node.clone(), queue.clone(), epoch);
+        let mut session = Session::new(node.clone(), coordinator.clone(), queue.clone(), epoch);
         loop {
             let order = match orders.receive_unless(|| leader::await_successor(node, &coordinator)).await {
                 Ok(Ok(order)) => order,
@@ -122,6 +122,7 @@ struct PassControls {
 
 struct Session {
     node: Arc<Context>,
+    leader: Address,
     reports: ReportQueue,
     epoch: Epoch,
     runs: BTreeMap<RunId, RunHandle>,
@@ -134,7 +135,8 @@ struct Session {
 }
 
 impl Session {
-    fn new(node: Arc<Context>, reports: ReportQueue, epoch: Epoch) -> Self {
+    fn new(node: Arc<Context>, leader: Address, reports: ReportQueue, epoch: Epoch) -> Self {
+        node.client.set_detour(None);
         node.replicas.avoid(Arc::default());
         node.reshaping.whereabouts.set_leader(Some(reports.clone()));
         *node.permits.lock() = Questions::to(Some(reports.clone()));
@@ -146,6 +148,7 @@ impl Session {
         let mut session = Self {
             silences: Silences::new(node.clone(), reports.clone()),
             node,
+            leader,
             reports,
             epoch,
             runs: BTreeMap::new(),
@@ -273,6 +276,12 @@ impl Session {
                 self.tasks.spawn(health::measure(self.node.clone(), self.reports.clone(), order));
             }
             Order::Avoid(nodes) => self.node.replicas.avoid(nodes),
+            Order::CutOff(nodes) => {
+                let side = nodes.iter().cloned().collect();
+                let detour =
+                    Detour { relay: self.leader.clone(), side, own: self.node.config.address.clone() };
+                self.node.client.set_detour(Some(detour));
+            }
             Order::Found(found) => self.node.reshaping.whereabouts.hear(found),
             Order::Permitted(holds) => self.node.permits.lock().hear(holds),
             Order::Ready => self.node.is_ready.store(true, Relaxed),
@@ -378,7 +387,7 @@ mod tests {
     use phantom_protocol::ClusterId;
     use phantom_runtime::Workers;
     use phantom_storage::MemoryDisk;
-    use phantom_transport::{Address, Network, Receiver, Sender, Server};
+    use phantom_transport::{Network, Receiver, Sender, Server};
 
     use super::*;
     use crate::Config;

@@ -127,6 +127,7 @@ pub async fn watch_disk(node: &Context) {
         sleep(TICK).await;
         let stretch = if node.network.silence_timeout() > timeout { STRETCH } else { 1 };
         let earlier = node.disk.watchdog().verdict();
+        node.disk.watchdog().note_device(node.disk.device_writes());
         let verdict = node.disk.watchdog().tick(patience(timeout) * stretch);
         node.store.give_up_waiting(verdict == DiskState::Hung);
         if verdict == DiskState::Answering && earlier != verdict {

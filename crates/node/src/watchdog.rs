@@ -4,13 +4,15 @@
 //! refuses its callers, and the leader does without the node until the call has returned.
 //!
 //! A sound disk must not be blamed for its host. So time is counted in ticks, which a process that is paused or starved
-//! misses, the deadline stretches while the cluster is strained, and all that was queued before a call counts in its favour.
+//! misses, the deadline stretches while the cluster is strained, and all that was queued before a call counts in its favour,
+//! unless the device is seen to be writing nothing.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use phantom_protocol::DiskState;
+use phantom_storage::disk::DeviceWrites;
 
 pub const TICK: Duration = Duration::from_secs(1);
 const STALL: Duration = Duration::from_secs(4);
@@ -37,6 +39,9 @@ struct State {
     /// How many hangs have ended lately, and when the last did.
     hangs: u32,
     recovered_at: Duration,
+    device: Option<DeviceWrites>,
+    /// Since when the device has had nothing to write. It is unknown until its count has risen, since counting may be switched off.
+    idle_since: Option<Duration>,
 }
 
 /// A call is under way until this is dropped.
@@ -61,6 +66,16 @@ impl Watchdog {
         self.0.lock().verdict
     }
 
+    pub fn note_device(&self, writes: Option<DeviceWrites>) {
+        let state = &mut *self.0.lock();
+        state.idle_since = match (std::mem::replace(&mut state.device, writes), writes) {
+            (Some(earlier), Some(latest)) if earlier.ended != latest.ended => Some(state.now),
+            (_, Some(latest)) if latest.under_way > 0 => state.idle_since.and(Some(state.now)),
+            (_, Some(_)) => state.idle_since,
+            (_, None) => None,
+        };
+    }
+
     pub fn tick(&self, patience: Duration) -> DiskState {
         let state = &mut *self.0.lock();
         state.now += TICK;
@@ -69,8 +84,10 @@ impl Watchdog {
         }
         // A disk that hangs again and again may be one that is very slow, and cannot be done without.
         let patience = patience * (1 << state.hangs.saturating_sub(1).min(5));
+        // A file system that is frozen leaves its device idle, and works off no queue.
+        let is_idle = state.idle_since.is_some_and(|since| state.now > since + patience);
         let judge = |&(began, queue): &(Duration, Duration)| match state.now - began {
-            age if age > patience + queue => DiskState::Hung,
+            age if age > patience + queue || (is_idle && age > patience) => DiskState::Hung,
             age if age > STALL => DiskState::Stalling,
             _ => DiskState::Answering,
         };
@@ -110,6 +127,23 @@ mod tests {
     fn a_call_is_given_longer_behind_a_queue_but_not_for_ever() {
         let ticks = [0, 1000 << 20, u64::MAX].map(|queued| ticks_until_hung(&Watchdog::default(), queued));
         assert_eq!(ticks, [31, 131, 631]);
+    }
+
+    #[test]
+    fn a_queue_excuses_no_call_once_the_device_is_seen_to_write_nothing() {
+        let ticks = |writes: fn(u64) -> (u64, u64)| {
+            let watchdog = Watchdog::default();
+            let _call = watchdog.begin(u64::MAX);
+            (1..).find(|&tick| {
+                let (ended, under_way) = writes(tick);
+                watchdog.note_device(Some(DeviceWrites { ended, under_way }));
+                watchdog.tick(LEAST_PATIENCE) == DiskState::Hung
+            })
+        };
+        assert_eq!(ticks(|tick| (tick.min(5), 0)), Some(35), "it is frozen");
+        assert_eq!(ticks(|tick| (tick / 20, 0)), Some(631), "it is slow");
+        assert_eq!(ticks(|tick| (tick.min(5), 1)), Some(631), "it empties its cache");
+        assert_eq!(ticks(|_| (0, 0)), Some(631), "it is not counted");
     }
 
     #[test]

@@ -77,6 +77,8 @@ pub enum Order {
     Measure(Measurement),
     /// These nodes are slow now, and are to be asked last for any blob.
     Avoid(Arc<[Address]>),
+    /// These nodes sit out for a cut. A question between one of them and any other goes by way of the leader.
+    CutOff(Arc<[Address]>),
     /// The node has been drained, and should exit.
     Retire,
     /// Delete these [rotten packs](phantom_storage::Stock::rotten_packs), since nothing lacks a copy without them.

@@ -131,6 +131,14 @@ impl Workers {
         }
     }
 
+    /// As [`watched`](Self::watched), for a task that belongs to no request. All of them share its progress, since any may wait for it.
+    pub fn watched_for_all<F: Future>(
+        &self,
+        work: F,
+    ) -> impl Future<Output = Result<F::Output, Stalled>> + use<F> {
+        self.shared.scope(self.watched(work))
+    }
+
     /// The same workers, except that forks use only the first so many threads.
     pub fn at_most(&self, threads: usize) -> Self {
         Self { threads: threads.clamp(1, self.threads), ..self.clone() }

@@ -33,7 +33,7 @@ mod traffic;
 mod turns;
 
 pub use address::Address;
-pub use calls::{CallError, Client, Ping, Request};
+pub use calls::{CallError, Client, Detour, Ping, Request};
 pub use connection_limit::{ConnectionLimit, Eviction, Place, party_at};
 pub use handshake::Secret;
 pub use mesh::{

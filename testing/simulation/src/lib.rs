@@ -120,4 +120,4 @@ pub use voters::{
     half_is_lost, keepers_boot_last, leader_changes_while_a_write_waits, minority_boots_first,
     most_are_lost_during_a_write, two_of_four_are_lost,
 };
-pub use workload::question_storm;
+pub use workload::{question_storm, questions_across_a_cut};

@@ -35,28 +35,28 @@ fn night_frozen_at(wait: i64, seed: u64) -> Result<(i64, Duration)> {
     let world = World::new(Shape::plain(NODES, 2), SmallRng::seed_from_u64(seed));
     let countdown = world.waits_before_freeze.clone();
     countdown.store(wait, Relaxed);
-    let mut workload = night(world, seed)?;
+    let mut workload = night(world, 1000, seed)?;
     workload.drain(NODES - 1)?;
     let client = workload.end(0)?;
     Ok((wait - countdown.load(Relaxed), client.world.now()))
 }
 
-/// Every link is so slow that single transfers take minutes. Nothing may count as stalled. Returns how long it took.
+/// Every connection is so slow that single transfers take minutes. Nothing may count as stalled. Returns how long it took.
 pub fn every_link_crawls(seed: u64) -> Result<Duration> {
     let world = World::new(Shape::plain(NODES, 2), SmallRng::seed_from_u64(seed));
-    world.network.lock().bandwidths.extend((0..NODES).map(|node| (node, CRAWLING_LINK)));
-    let workload = night(world, seed)?;
+    world.network.lock().connection_bandwidth = Some(CRAWLING_LINK);
+    let workload = night(world, 20_000, seed)?;
     let time = workload.client.world.now();
-    workload.client.world.network.lock().bandwidths.clear();
+    workload.client.world.network.lock().connection_bandwidth = None;
     workload.end(0).map(|_| time)
 }
 
-fn night(world: World, seed: u64) -> Result<Workload> {
+fn night(world: World, pad_bytes: u32, seed: u64) -> Result<Workload> {
     let jobs: Vec<Job> = serde_json::from_value(json!([
         {"name": "ranks", "algorithm": "pagerank", "iterations": 6},
         {"name": "components", "algorithm": "cc", "where": "risk < 0.8"},
     ]))?;
-    let spec = Spec { pad_bytes: 1000, ..Spec::new(Model::Payments, 2000) };
+    let spec = Spec { pad_bytes, ..Spec::new(Model::Payments, 2000) };
     let mut workload = Workload::begin(Client::new(world, Calm), spec, "partial", &jobs)?;
     workload.run(&jobs, Some(2), true, false, NonZeroU32::new(1 + seed as u32 % 2))?;
     workload.run(&jobs, None, false, false, None)?;

@@ -44,7 +44,7 @@ mod errands;
 mod questions;
 
 pub use errands::Errands;
-pub use questions::question_storm;
+pub use questions::{question_storm, questions_across_a_cut};
 
 pub struct Workload {
     pub client: Client,

@@ -166,6 +166,7 @@ impl Cluster {
         match milestone {
             Milestone::Staged(file) => {
                 export.unstaged.remove(&file);
+                export.served.add(node, &self.members);
                 export.fruitless_attempts = 0;
                 export.faulty_since = None;
                 if export.unstaged.is_empty() {

@@ -16,7 +16,7 @@
 //! - [`slow`]: when slow nodes are looked for, and when they are used all the same;
 //! - [`attempts`]: the scheduler's decisions, and the attempts that they start;
 //! - [`commits`], [`answers`] and [`faults`]: how those come out, and [`durability`]: when that may be confirmed;
-//! - [`stalls`]: attempts that make no progress;
+//! - [`stalls`]: attempts that make no progress, and [`detours`]: questions across a cut;
 //! - [`pieces`] and [`moves`]: splitting a job and adding it up, and taking work from a group;
 //! - [`early_jobs`]: jobs whose snapshot is still being loaded;
 //! - [`load_records`]: what lets a load outlive its leader;
@@ -37,6 +37,7 @@ mod commits;
 mod completion;
 mod crashes;
 mod departures;
+mod detours;
 mod durability;
 mod earlier_copies;
 mod early_jobs;
@@ -132,6 +133,7 @@ pub struct Cluster {
     /// While nodes are being restarted, and work has not had its turn.
     stall: Option<restarts::Stall>,
     stalls: stalls::Stalls,
+    told_of_cut: detours::ToldOfCut,
     /// The attempts whose answers wait for repair.
     held_commits: BTreeSet<RunId>,
     reviewed_at: Duration,
@@ -193,6 +195,7 @@ impl Cluster {
             precautions: Default::default(),
             stall: None,
             stalls: Default::default(),
+            told_of_cut: Default::default(),
             held_commits: BTreeSet::new(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
@@ -310,6 +313,7 @@ impl Cluster {
             self.dependants.wake_stranded();
             self.ask_again_for_checkpoints();
             self.review_standstills();
+            self.tell_of_cut();
             self.exports.forget_old_outcomes(now);
             if !self.members.is_in_flux() {
                 self.replication.forget_departures();

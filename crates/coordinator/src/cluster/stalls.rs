@@ -10,7 +10,6 @@ use std::time::Duration;
 use phantom_api::StalledWork;
 use phantom_protocol::{Event, Fault, RunId, STILL_REPORTED_EVERY};
 use phantom_runtime::progress::{Awaited, PATIENCE, Stalled, Standstill};
-use phantom_transport::Address;
 
 use super::Cluster;
 use crate::ids::NodeId;
@@ -106,7 +105,8 @@ impl Cluster {
             let (node, cause, least) = self.stall_of(attempt)?;
             let waits_for = cause.awaited.as_ref().map(|awaited| {
                 let Awaited::Peer(address) = awaited else { return awaited.to_string() };
-                let peer = roster.at(&Address::from(address.as_str()));
+                let peer =
+                    roster.up().find(|&it| roster.addresses(&[it]).iter().any(|it| it.as_str() == address));
                 peer.map_or_else(|| awaited.to_string(), |peer| roster.process(peer).id.clone())
             });
             let node = roster.process(node).id.clone();

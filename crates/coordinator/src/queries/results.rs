@@ -304,6 +304,7 @@ pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
 
 /// The same for a client's question, which nodes can answer while they sit out for a cut. Those that answer it call each other,
 /// so all are of one side. That is the side that works, unless only the other has all of an object. Earlier objects weigh more.
+/// If only both sides together have it, their calls to each other pass through the leader.
 pub fn routes_on_either_side(view: View, objects: &[Object]) -> Vec<Route> {
     let roster = view.members.roster();
     let holders = Vec::from_iter(objects.iter().filter_map(|&object| view.replication.holders(object)));
@@ -311,10 +312,14 @@ pub fn routes_on_either_side(view: View, objects: &[Object]) -> Vec<Route> {
         let is_whole = |holders: &ByShard| holders.iter().all(|nodes| !side(roster, nodes).is_empty());
         Vec::from_iter(holders.iter().map(is_whole))
     };
-    if whole_objects(Roster::cut_off_addresses) > whole_objects(Roster::addresses) {
-        return routes_by(view, objects, |nodes| roster.cut_off_addresses(nodes));
-    }
-    routes(view, objects)
+    let either = |roster: &Roster, nodes: &[NodeId]| {
+        let working = roster.addresses(nodes);
+        if working.is_empty() { roster.cut_off_addresses(nodes) } else { working }
+    };
+    // Of equals, the last is taken.
+    let sides = [either, Roster::cut_off_addresses, Roster::addresses];
+    let side = sides.into_iter().max_by_key(|&side| whole_objects(side)).expect("there are sides");
+    routes_by(view, objects, |nodes| side(roster, nodes))
 }
 
 /// Each output with the holders of its part for the shard of a `route`, on the same side of any cut as that.

@@ -24,6 +24,10 @@ impl CutOff {
         Self { machines: self.machines.iter().chain(more).cloned().collect() }
     }
 
+    pub fn add(&mut self, node: NodeId, members: &Membership) {
+        self.machines.insert(members.roster().process(node).machine.clone());
+    }
+
     /// The names of the machines.
     pub fn machines(&self) -> impl Iterator<Item = &str> {
         self.machines.iter().map(String::as_str)
@@ -42,7 +46,7 @@ impl CutOff {
         nodes.iter().copied().filter(|&node| is_store_at_fault || !self.contains(node, members)).collect()
     }
 
-    fn contains(&self, node: NodeId, members: &Membership) -> bool {
+    pub fn contains(&self, node: NodeId, members: &Membership) -> bool {
         self.machines.contains(&members.roster().process(node).machine)
     }
 }

@@ -41,6 +41,8 @@ pub struct Export {
     pub last_fault: Option<Fault>,
     /// The machines that could not write to its destination.
     pub cut_off: CutOff,
+    /// The machines that have staged a file.
+    pub served: CutOff,
     /// Whether those have ever been most of the machines.
     has_failed_most: bool,
     /// How many attempts [`Self::change_writers`] has ended.
@@ -67,6 +69,7 @@ impl Export {
             faulty_since: None,
             last_fault: None,
             cut_off: CutOff::default(),
+            served: CutOff::default(),
             has_failed_most: false,
             changes_of_writers: 0,
             not_before: now,
@@ -113,6 +116,14 @@ impl Export {
 
     /// Leaves the files of a node's machine to the others. If most have failed, the earlier ones are forgiven.
     pub fn note_cut_off(&mut self, node: NodeId, members: &Membership) {
+        let is_new = self.cut_off.with(&[node], members) != self.cut_off;
+        // The destination has served most machines and never this one, so the attempt has only found another that is cut off.
+        if is_new
+            && self.served.is_most_of(members.ring().nodes(), members)
+            && !self.served.contains(node, members)
+        {
+            self.fruitless_attempts = self.fruitless_attempts.saturating_sub(1);
+        }
         self.cut_off = self.cut_off.with(&[node], members);
         if self.cut_off.is_most_of(members.ring().nodes(), members) {
             self.cut_off = CutOff::default().with(&[node], members);

@@ -109,8 +109,11 @@ async fn locate_here(
             locate(&shard, &ids).await?.into_iter().map(|(sought, index)| (route.shard, index, sought)),
         );
     }
+    // Building reads far too much for the leader to pass on.
+    let is_cut =
+        directory.iter().flat_map(|route| &route.sources).any(|it| node.client.relay_to(it).is_some());
     let shards = Shards { node, snapshot, numbers: shards, fetched: Arc::default() };
-    if wants_timelines && shards.are_due() {
+    if wants_timelines && !is_cut && shards.are_due() {
         shards.start_building(directory);
     }
     Ok((places, Vec::new()))

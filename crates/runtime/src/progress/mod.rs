@@ -136,18 +136,6 @@ impl Progress {
         self.look().0
     }
 
-    /// Returns once it has made no step for so long, whatever it waits for.
-    pub async fn stands_still_for(&self, time: Duration) {
-        const LOOKS: u32 = 4;
-        let mut count = self.count();
-        let mut looks_left = LOOKS;
-        while looks_left > 0 {
-            tokio::time::sleep(time / LOOKS).await;
-            let before = std::mem::replace(&mut count, self.count());
-            looks_left = if count == before { looks_left - 1 } else { LOOKS };
-        }
-    }
-
     pub(crate) fn is_watched(&self) -> bool {
         self.0.lock().is_watched
     }

@@ -68,6 +68,8 @@ async fn work_that_belongs_to_nobody_keeps_whoever_may_wait_for_it() {
     let own = workers.clone();
     let shared = tokio::spawn(async move { own.drive(crawl(HOUR)).await });
     assert!(workers.watched(shared).await.is_ok());
+    assert!(workers.watched(tokio::spawn(workers.watched_for_all(crawl(HOUR)))).await.is_ok());
+    assert!(workers.watched_for_all(pending::<()>()).await.is_err());
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use phantom_runtime::private;
 use rustix::fs::{AtFlags, Dir, Mode, OFlags};
 
-use super::{Disk, File, FreeSpace};
+use super::{DeviceWrites, Disk, File, FreeSpace};
 
 /// A real folder, locked against other processes.
 ///
@@ -19,6 +19,8 @@ use super::{Disk, File, FreeSpace};
 pub struct Folder {
     path: PathBuf,
     handle: fs::File,
+    /// Where Linux describes its block device, if it has one.
+    device: PathBuf,
 }
 
 /// What has been mounted over a [`Folder`].
@@ -51,7 +53,10 @@ impl Folder {
         if let Err(error) = private::restrict_with_entries(&path) {
             tracing::warn!(folder = %path.display(), %error, "cannot make the folder private");
         }
-        Ok(Self { path, handle })
+        let number = handle.metadata()?.dev() as rustix::fs::Dev;
+        let device =
+            format!("/sys/dev/block/{}:{}", rustix::fs::major(number), rustix::fs::minor(number)).into();
+        Ok(Self { path, handle, device })
     }
 
     /// What a mount has put in this folder's place, if a node could start on it. A folder that was renamed or unmounted
@@ -132,6 +137,13 @@ impl Disk for Folder {
 
     fn sync(&self) -> io::Result<()> {
         self.handle.sync_all()
+    }
+
+    fn device_writes(&self) -> Option<DeviceWrites> {
+        let field = |file, place| {
+            fs::read_to_string(self.device.join(file)).ok()?.split_whitespace().nth(place)?.parse().ok()
+        };
+        Some(DeviceWrites { ended: field("stat", 4)?, under_way: field("inflight", 1)? })
     }
 
     fn free_space(&self) -> Option<FreeSpace> {

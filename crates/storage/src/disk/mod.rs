@@ -18,6 +18,15 @@ pub struct FreeSpace {
     pub bytes: u64,
 }
 
+/// The kernel's count of a block device's writes.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct DeviceWrites {
+    /// Since it was attached.
+    pub ended: u64,
+    /// Those that it has been given and has yet to end.
+    pub under_way: u64,
+}
+
 /// One flat folder of files. A name survives a power loss only after [`Disk::sync`].
 pub trait Disk: Send + Sync + 'static {
     /// Makes an empty file, in place of any of that name.
@@ -39,6 +48,10 @@ pub trait Disk: Send + Sync + 'static {
     /// Fails if a process that started now would not find this folder, as when a disk has been mounted over it.
     fn check_place(&self) -> io::Result<()> {
         Ok(())
+    }
+    /// What the device beneath has written, for whomever, if that is known. Unlike the other calls, this never blocks.
+    fn device_writes(&self) -> Option<DeviceWrites> {
+        None
     }
     /// How much room is left, if the disk can say.
     fn free_space(&self) -> Option<FreeSpace> {

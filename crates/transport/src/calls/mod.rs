@@ -10,6 +10,7 @@
 mod answering;
 mod line;
 mod message;
+mod relay;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -29,6 +30,7 @@ use tokio::time::Instant;
 
 pub(crate) use self::answering::answer_calls;
 use self::line::Line;
+pub use self::relay::Detour;
 use crate::frame::{self, invalid};
 use crate::{Address, Network};
 
@@ -76,12 +78,13 @@ pub struct Client {
     network: Network,
     lines: Arc<Mutex<BTreeMap<Address, Arc<Line>>>>,
     is_patient: bool,
+    detour: Arc<Mutex<Option<Arc<Detour>>>>,
 }
 
 impl Client {
     /// A client with no connections yet.
     pub fn new(network: Network) -> Self {
-        Self { network, lines: Arc::default(), is_patient: false }
+        Self { network, lines: Arc::default(), is_patient: false, detour: Arc::default() }
     }
 
     /// A clone for requests that may be carried out twice, and whose failure would throw work away. One that meets silence

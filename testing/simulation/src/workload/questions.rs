@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
@@ -25,11 +26,11 @@ use super::{GRAPH, PATIENCE, Workload};
 use crate::Tally;
 use crate::choice::pick;
 use crate::client::Client;
-use crate::faults::Storm;
+use crate::faults::{Adversary, Calm, Storm};
 use crate::ledger::{FILTERS, Ledger};
 use crate::nights::random_shape;
 use crate::scenario::final_tally;
-use crate::world::World;
+use crate::world::{Shape, World};
 
 /// How many questions follow each batch, and the loss of a machine at the end.
 const ROUND: usize = 9;
@@ -41,24 +42,7 @@ pub fn question_storm(seed: u64) -> Result<Tally> {
     let mut random = SmallRng::seed_from_u64(seed);
     let shape = random_shape(&mut random, 2..=6);
     let folder = tempfile::tempdir()?;
-    let (ledger, files) = Ledger::write(folder.path(), seed % 2 == 1, &mut random)?;
-    info!(?shape, ?files);
-    let (jobs, columns): (Vec<_>, Vec<_>) = batch(&ledger, &mut random)?.into_iter().unzip();
-    let api::Files { edges, vertices, edge_columns, .. } = files.clone();
-    let graph =
-        Graph::read(&Source::Files(Input { edges, vertices, edge_columns, ..Input::default() }), &jobs)?;
-    let table = |(job, columns): (&Job, _)| Ok((job.name.clone(), Table::of(&graph, job, columns)?));
-    let tables = jobs.iter().zip(columns).map(table).collect::<Result<_>>()?;
-
-    let mut world = World::new(shape, SmallRng::from_rng(&mut random)).aged(seed)?;
-    let storm = Storm::new(&mut world);
-    let source = api::Source::Files(files);
-    let load =
-        LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring: None, like: None, user: None };
-    let mut workload = Workload::loading(Client::new(world, storm), load, graph, &jobs);
-    while !workload.is_loaded(PATIENCE)? {}
-    let mut investigator =
-        Investigator { workload, random, ledger, tables, batches: Vec::new(), is_calm: false };
+    let (mut investigator, jobs) = begin(seed, shape, folder.path(), Storm::new, random)?;
     while investigator.batches.is_empty() || !investigator.workload.client.adversary.is_finished() {
         investigator.ask_during(&jobs)?;
         for _ in 0..ROUND {
@@ -68,6 +52,47 @@ pub fn question_storm(seed: u64) -> Result<Tally> {
         }
     }
     investigator.end()
+}
+
+/// The nodes are cut in two halves that each have both copies of some shard, while no job runs. All must be answered.
+pub fn questions_across_a_cut(seed: u64) -> Result<()> {
+    const NODES: usize = 6;
+    let folder = tempfile::tempdir()?;
+    let random = SmallRng::seed_from_u64(seed);
+    let (mut investigator, jobs) = begin(seed, Shape::plain(NODES, 2), folder.path(), |_| Calm, random)?;
+    investigator.ask_during(&jobs)?;
+    investigator.is_calm = true;
+    let pairs = (0..NODES / 2).flat_map(|one| (NODES / 2..NODES).flat_map(move |it| [(one, it), (it, one)]));
+    investigator.workload.client.world.network.lock().cuts.extend(pairs);
+    (0..2 * ROUND).try_for_each(|_| investigator.ask())
+}
+
+/// Loads a ledger that it writes to a `folder`, and returns the batch to run on it.
+fn begin<A: Adversary + 'static>(
+    seed: u64,
+    shape: Shape,
+    folder: &Path,
+    adversary: impl FnOnce(&mut World) -> A,
+    mut random: SmallRng,
+) -> Result<(Investigator, Vec<Job>)> {
+    let (ledger, files) = Ledger::write(folder, seed % 2 == 1, &mut random)?;
+    info!(?shape, ?files);
+    let (jobs, columns): (Vec<_>, Vec<_>) = batch(&ledger, &mut random)?.into_iter().unzip();
+    let api::Files { edges, vertices, edge_columns, .. } = files.clone();
+    let graph =
+        Graph::read(&Source::Files(Input { edges, vertices, edge_columns, ..Input::default() }), &jobs)?;
+    let table = |(job, columns): (&Job, _)| Ok((job.name.clone(), Table::of(&graph, job, columns)?));
+    let tables = jobs.iter().zip(columns).map(table).collect::<Result<_>>()?;
+
+    let mut world = World::new(shape, SmallRng::from_rng(&mut random)).aged(seed)?;
+    let adversary = adversary(&mut world);
+    let source = api::Source::Files(files);
+    let load =
+        LoadRequest { key: "1".into(), name: GRAPH.into(), source, mirroring: None, like: None, user: None };
+    let mut workload = Workload::loading(Client::new(world, adversary), load, graph, &jobs);
+    while !workload.is_loaded(PATIENCE)? {}
+    let investigator = Investigator { workload, random, ledger, tables, batches: Vec::new(), is_calm: false };
+    Ok((investigator, jobs))
 }
 
 /// Jobs whose answers are exact, with their columns. Some vertices have no row, and some values are NULL, negative or ids.

@@ -58,3 +58,11 @@ fn the_lead_stops_going_round_if_the_sessions_of_every_leader_are_reset() {
         assert!(late <= 6, "seed {seed}: {changes:?}");
     });
 }
+
+#[test]
+fn questions_are_answered_while_neither_side_of_a_cut_has_every_shard() {
+    for seed in 0..4 {
+        phantom_simulation::questions_across_a_cut(seed)
+            .unwrap_or_else(|error| panic!("seed {seed}: {error:#}"));
+    }
+}

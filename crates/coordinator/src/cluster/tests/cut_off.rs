@@ -250,6 +250,21 @@ fn a_destination_that_is_slow_to_refuse_every_machine_fails_its_export_in_three_
     assert_eq!(rig.cluster.exports.staging_outcome(&key).unwrap().unwrap_err().kind, ErrorKind::Invalid);
 }
 
+#[test]
+fn machines_that_are_slow_to_find_the_destination_gone_are_all_left_out_if_it_has_served_most() {
+    let (mut rig, key) = exporting(10);
+    let run = attempt_at_export(&rig, &key);
+    let files = rig.cluster.exports.get(&key).unwrap().unstaged.clone();
+    for (node, file) in (4..10).zip(files) {
+        rig.tell(node, Report::Run(run, Event::Staged(file)));
+    }
+    for node in 0..4 {
+        rig.wait(30);
+        fail_to_write(&mut rig, &key, node, &Fault::Input("it is not there".into()));
+    }
+    assert!(rig.cluster.exports.staging_outcome(&key).is_none() && writers(&rig, &key).first() >= Some(&4));
+}
+
 fn attempt_at_export(rig: &Rig, key: &ExportKey) -> RunId {
     rig.cluster.runs.attempt_at(&Work::Export(key.clone())).unwrap().run
 }

@@ -99,9 +99,7 @@ fn a_late_probe_does_not_cost_the_checkpoint_that_the_working_side_has_made() {
     assert_eq!(ring(&rig), [4, 5, 6, 7]);
 }
 
-/// An open bug: see `journal/bugs/cut-through-partners-stops-queries.md`.
 #[test]
-#[should_panic = "a shard has no source"]
 fn a_query_can_read_every_shard_although_each_side_of_a_cut_has_both_copies_of_some() {
     let mut rig = Rig::new(NODES, None);
     let snapshot = rig.cluster.tables.snapshots.named("g").unwrap().id();
