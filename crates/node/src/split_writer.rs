@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use phantom_protocol::{Event, Fault, Load, Route, StoredSplit};
+use phantom_runtime::progress;
 use phantom_storage::{Failure, ReplicaSet, Upload};
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
@@ -139,12 +140,12 @@ impl SplitWriter {
         };
         let splits = ended.into_iter().map(in_whole).collect();
         let run = self.run.clone();
-        state.syncing.spawn(async move {
+        state.syncing.spawn(progress::carry(async move {
             let synced = upload.finish().await?;
             let holders = synced.by_node().iter().map(|(node, _)| node.clone()).collect();
             run.report(Event::SplitsStored(splits, holders));
             Ok(())
-        });
+        }));
     }
 }
 
