@@ -64,8 +64,6 @@ pub struct Context {
     pub network: Network,
     /// For single requests to other nodes.
     pub client: Client,
-    /// For measuring the link. Giving up one of its calls must not close the connections of other requests.
-    pub padding_client: Client,
     /// For the messages of supersteps.
     pub mesh: Mesh,
     pub disk: Arc<MeteredDisk>,
@@ -134,7 +132,7 @@ impl Context {
             cache: Cache::new(shares.cache, config.memory),
             timeline_builds: TimelineBuilds::default(),
             backlogs: Backlogs::default(),
-            reshaping: Reshaping::new(shares, workers.threads()),
+            reshaping: Reshaping::new(config.memory, workers.threads()),
             open_loads: OpenLoads::default(),
             open_shards: OpenShards::default(),
             destinations: Destinations::new(&workers),
@@ -155,7 +153,6 @@ impl Context {
             has_stalled: AtomicBool::default(),
             has_refused_a_checkpoint: AtomicBool::default(),
             unreported_crash: Mutex::new(config.last_crash.clone()),
-            padding_client: Client::new(network.clone()),
             free_space: Mutex::default(),
             disk,
             config,

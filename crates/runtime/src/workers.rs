@@ -121,7 +121,15 @@ impl Workers {
 
     /// Runs a request, and drops it if it stalls. Whoever has asked shares its progress.
     pub fn watched<F: Future>(&self, work: F) -> impl Future<Output = Result<F::Output, Stalled>> + use<F> {
-        let Self { all, shared, .. } = self.clone();
+        self.watched_beside(self.shared.clone(), work)
+    }
+
+    fn watched_beside<F: Future>(
+        &self,
+        shared: Progress,
+        work: F,
+    ) -> impl Future<Output = Result<F::Output, Stalled>> + use<F> {
+        let all = self.all.clone();
         // Each layer would hold another copy of it.
         let work = Box::pin(work);
         async move {
@@ -132,11 +140,12 @@ impl Workers {
     }
 
     /// As [`watched`](Self::watched), for a task that belongs to no request. All of them share its progress, since any may wait for it.
+    /// It shares that of no other such task, or one that is stuck would be hidden by those that ask for it.
     pub fn watched_for_all<F: Future>(
         &self,
         work: F,
     ) -> impl Future<Output = Result<F::Output, Stalled>> + use<F> {
-        self.shared.scope(self.watched(work))
+        self.shared.scope(self.watched_beside(Progress::default(), work))
     }
 
     /// The same workers, except that forks use only the first so many threads.

@@ -122,8 +122,12 @@ impl Signer {
             let (subject, expiry) = claim.rsplit_once('~')?;
             let (subject, permit) = subject.rsplit_once('~')?;
             let (blob, reader) = subject.rsplit_once('~')?;
+            let signature = blake3::Hash::from_hex(signature).ok()?;
+            let signs = |name: &str| {
+                signature == blake3::keyed_hash(&self.key, [name, &claim[blob.len()..]].concat().as_bytes())
+            };
             let is_genuine =
-                blake3::Hash::from_hex(signature).ok()? == blake3::keyed_hash(&self.key, claim.as_bytes());
+                signs(blob) || phantom_api::Blob::in_series(blob).is_some_and(|(series, _)| signs(series));
             // A name from a leader whose clock was far ahead must not be good for that much longer.
             let now = self.now();
             let is_fresh = (now..now + 2 * VALID_FOR).contains(&Duration::from_secs(expiry.parse().ok()?));
@@ -448,6 +452,16 @@ mod tests {
             assert!(at(now + 2 * VALID_FOR).check(&signed).is_err());
             assert!(at(since_1970()).check(&signed).is_err());
         }
+    }
+
+    #[test]
+    fn a_signed_series_opens_its_own_blobs_and_a_signed_blob_no_other() {
+        let signer = Signer::new(b"secret");
+        let series = phantom_api::Blob { name: signer.sign("names-1-", &operator()), holders: Vec::new() };
+        assert_eq!(signer.check(&series.numbered(70).name).unwrap().blob, "names-1-70");
+        assert!(signer.check(&series.numbered("7-0").name).is_err());
+        let blob = phantom_api::Blob { name: signer.sign("output-1", &operator()), holders: Vec::new() };
+        assert!(["0", "-0"].iter().all(|more| signer.check(&blob.numbered(more).name).is_err()));
     }
 
     #[test]

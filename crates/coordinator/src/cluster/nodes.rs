@@ -81,7 +81,7 @@ impl Cluster {
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
             Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
             Report::Permit(_) => {}
-            Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
+            Report::Hello(_) | Report::Waiting | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Silent(peer, silence) => {
                 self.stalls.silence_at = Some(self.cx.now());
                 self.on_silent_peer(node, &peer, silence);
@@ -91,6 +91,7 @@ impl Cluster {
                     self.members.note_reached(node, peer);
                 }
                 if self.members.note_probe(node, &peer, reached, &mut self.cx) {
+                    self.runs.explain_network_faults();
                     self.reconcile_standings();
                     self.members.probe_from_spot_nodes(&mut self.cx);
                 }

@@ -38,6 +38,8 @@ pub(super) struct Node {
     /// While it is up.
     pub session: Option<Session>,
     pub standing: Standing,
+    /// Since when it has not been fit for work, if it was before.
+    pub unfit_since: Option<Duration>,
     /// For what the runs of this epoch have relied on it.
     pub duty: Duty,
     pub failures: u32,
@@ -57,6 +59,8 @@ pub(super) struct Node {
     pub memory: Usage,
     /// Its host, and the room on its disk when it last said.
     pub free_space: Option<(String, FreeSpace)>,
+    /// What it would give back of that disk, as of then.
+    pub shelved_bytes: u64,
     /// As it last said, which may be why it is down.
     pub disk: DiskState,
     /// When it was last turned away for that, unless it has joined since.
@@ -105,9 +109,11 @@ impl Node {
         Self {
             process: record.process.clone(),
             free_space: record.room.clone(),
+            shelved_bytes: 0,
             record,
             session: None,
             standing: Standing::Down,
+            unfit_since: None,
             duty: Duty::None,
             failures: 0,
             failed_at: None,
