@@ -101,7 +101,7 @@ pub fn manifest(
         return pieces_of(view, id, columns);
     }
     let result = stored(view, id, columns, with, user)?;
-    let is_granted = rights::to_snapshot(view, user, &view.tables.snapshots[result.snapshot.id]).is_some();
+    let is_granted = rights::may_use(view, user, &view.tables.snapshots[result.snapshot.id]);
     blobs_of(view, id, result, !is_granted)
 }
 
@@ -144,6 +144,7 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     let listed = if can_list_chunks(&snapshot, &properties)? { &properties[..] } else { &[] };
+    let has_several = properties.len() > 1 && !snapshot.chunks.is_empty();
     let holders = |object| view.replication.holders(object).unwrap_or_default();
     let of_output = holders(output);
     let of_ids = holders(snapshot.id.ids());
@@ -188,7 +189,7 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
             keys: id_piece(Piece::KEYS),
             ids: snapshot.text_ids.then(|| vec![id_piece(Piece::IDS)]),
             with: listed.iter().map(chunks).collect(),
-            with_series: (listed.len() < properties.len()).then(series),
+            with_series: (listed.len() < properties.len() || has_several).then(series),
             names: None,
         }
     };
@@ -230,7 +231,7 @@ fn may_name_source(view: View, job: &JobRecord) -> bool {
     let user = job.line.user.as_deref();
     let has_token = user.is_some_and(|user| view.tables.tokens.has_user(user));
     snapshot.may_be_removed_by(user)
-        || !(job.needs_grant || has_token || rights::to_snapshot(view, user, snapshot).is_some())
+        || !(job.needs_grant || has_token || rights::may_use(view, user, snapshot))
 }
 
 fn locate(view: View, name: String, mut holders: Vec<NodeId>) -> Blob {
