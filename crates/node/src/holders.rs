@@ -10,11 +10,12 @@ use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use phantom_protocol::{Fault, Route};
 use phantom_runtime::holders::first_answer;
 use phantom_runtime::memory::Precedence;
+use phantom_runtime::progress::Queue;
 use phantom_transport::{Address, Client, Request, Server};
-use tokio::sync::Semaphore;
 use tokio::time::sleep;
 
 use crate::context::Context;
+use crate::{probe, stalls};
 
 /// How many other nodes a node asks at once.
 const ASKED_AT_ONCE: usize = 16;
@@ -81,7 +82,7 @@ pub async fn call<R, T>(
 where
     R: Request<Response = Result<T, Fault>>,
 {
-    let reply = client.call_bulk(holder, request, bulk).await;
+    let reply = client.call_around_cut(holder, request, bulk).await;
     let (answer, bulk) = reply.map_err(|error| Fault::Network(Some(holder.clone()), error.to_string()))?;
     Ok((answer?, bulk))
 }
@@ -100,17 +101,30 @@ where
     F: Future<Output = Result<(T, Vec<Bytes>), Fault>> + Send + 'static,
 {
     let node = node.clone();
-    let turns = Arc::new(Semaphore::new(ANSWERED_AT_ONCE));
+    let turns = Queue::new(ANSWERED_AT_ONCE);
     server.handle(move |request: R, bulk| {
         let node = node.clone();
         let turns = turns.clone();
         async move {
-            let _turn = turns.acquire().await;
-            match node.workers.drive_in_spare_memory(precedence, answer(node.clone(), request, bulk)).await {
-                Ok(Ok((answer, bulk))) => (Ok(answer), bulk),
-                Ok(Err(fault)) => (Err(fault), Vec::new()),
-                Err(error) => {
-                    (Err(Fault::OutOfMemory(format!("at {} {error}", node.config.address))), Vec::new())
+            let in_turn = async {
+                let turn = turns.turn().await;
+                let answer = answer(node.clone(), request, bulk);
+                // A driver whose caller has gone keeps its thread until its next await, and so it keeps the turn.
+                let driver = async move {
+                    let _turn = turn;
+                    answer.await
+                };
+                let outcome = node.workers.drive_in_spare_memory(precedence, driver).await;
+                outcome.map_err(|error| Fault::OutOfMemory(format!("at {} {error}", node.config.address)))?
+            };
+            match stalls::watched(&node, "a request", in_turn).await {
+                Ok((answer, bulk)) => (Ok(answer), bulk),
+                Err(fault) => {
+                    // No run may have met the cut that has made it fail.
+                    if let Some(reports) = node.permits.lock().leader() {
+                        probe::investigate(&node, reports, &fault);
+                    }
+                    (Err(fault), Vec::new())
                 }
             }
         }

@@ -12,6 +12,7 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use phantom_protocol::{Fault, RunId};
 use phantom_runtime::memory::Precedence;
+use phantom_runtime::progress::{self, Awaited};
 use serde::{Deserialize, Serialize};
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
@@ -58,7 +59,17 @@ pub enum Stage {
 }
 
 /// The outcome of some work that goes on for as long as a clone of this exists, whether or not it is polled.
-pub type Making = Shared<BoxFuture<'static, Result<Arc<Lists>, Fault>>>;
+#[derive(Clone)]
+pub struct Making(Shared<BoxFuture<'static, Result<Arc<Lists>, Fault>>>);
+
+impl IntoFuture for Making {
+    type Output = Result<Arc<Lists>, Fault>;
+    type IntoFuture = BoxFuture<'static, Self::Output>;
+
+    fn into_future(self) -> Self::IntoFuture {
+        progress::wait_for(Awaited::OtherWork, self.0).boxed()
+    }
+}
 
 pub struct Product {
     pub outcome: Making,
@@ -192,11 +203,11 @@ impl Product {
     }
 
     fn is_pinned(&self) -> bool {
-        self.outcome.strong_count() > Some(1)
+        self.outcome.0.strong_count() > Some(1)
     }
 
     fn made(&self) -> Option<Result<Arc<Lists>, Fault>> {
-        tokio::task::unconstrained(self.outcome.clone()).now_or_never()
+        tokio::task::unconstrained(self.outcome.0.clone()).now_or_never()
     }
 }
 
@@ -213,7 +224,10 @@ pub fn make<I: Send, F: Future<Output = Result<Lists, Fault>> + Send + 'static>(
     let making = async move {
         let work = work(input.await?);
         let _turn = turns.acquire().await;
-        let made = workers.drive_in_spare_memory(Precedence::ForRun, work).await;
+        let made = workers.watched_for_all(workers.drive_in_spare_memory(Precedence::ForRun, work)).await;
+        let made = made.map_err(|stalled| {
+            Fault::Stalled(Some(address.clone()), format!("at {address} the making of a column {stalled}"))
+        })?;
         made.unwrap_or_else(|error| Err(Fault::OutOfMemory(format!("at {address} {error}"))))
     };
     let has_setback = Arc::<AtomicBool>::default();
@@ -228,5 +242,5 @@ pub fn make<I: Send, F: Future<Output = Result<Lists, Fault>> + Send + 'static>(
         let joined = task.join_next().await.expect("there is a task");
         joined.map_err(|error| Fault::Network(None, error.to_string()))?
     };
-    Product { outcome: outcome.boxed().shared(), has_setback, used_at: Instant::now() }
+    Product { outcome: Making(outcome.boxed().shared()), has_setback, used_at: Instant::now() }
 }

@@ -11,6 +11,7 @@ mod answering;
 mod line;
 mod message;
 mod pacer;
+mod relay;
 mod streams;
 #[cfg(test)]
 mod tests;
@@ -24,6 +25,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_runtime::budget::Budget;
+use phantom_runtime::progress::{self, Awaited};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -31,6 +33,7 @@ use tokio::time::Instant;
 pub(crate) use self::answering::answer_calls;
 use self::line::Line;
 pub(crate) use self::pacer::Pacer;
+pub use self::relay::Detour;
 use crate::frame::{self, invalid};
 use crate::{Address, Network};
 
@@ -83,12 +86,19 @@ pub struct Client {
     lines: Arc<Mutex<BTreeMap<Address, Arc<Line>>>>,
     budget: Arc<Budget<Address>>,
     is_patient: bool,
+    detour: Arc<Mutex<Option<Arc<Detour>>>>,
 }
 
 impl Client {
     /// A client with no connections yet.
     pub fn new(network: Network) -> Self {
-        Self { network, lines: Arc::default(), budget: Arc::default(), is_patient: false }
+        Self {
+            network,
+            lines: Arc::default(),
+            budget: Arc::default(),
+            is_patient: false,
+            detour: Arc::default(),
+        }
     }
 
     /// A clone for requests that may be carried out twice, and whose failure would throw work away. One that meets silence
@@ -120,6 +130,7 @@ impl Client {
         request: &R,
         bulk: &[Bytes],
     ) -> Result<(R::Response, Vec<Bytes>), CallError> {
+        let _wait = progress::awaiting(Awaited::Peer(peer.as_str().into()));
         let mut silence = Duration::ZERO;
         loop {
             let error = match self.call_once(peer, request, bulk).await {
