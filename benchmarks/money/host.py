@@ -77,7 +77,7 @@ class Host:
     def tables(self, edges: Path, keeping: str = "TRUE") -> list[object]:
         """The flags that load some payments, which become DuckDB's view `stored`."""
         self.db.sql(f"""CREATE OR REPLACE VIEW stored AS SELECT src, dst, amount, ts::TIMESTAMP AS ts
-            FROM '{edges}/**/*.parquet' WHERE src <> dst AND {keeping}""")
+            FROM '{edges}/**/*.parquet' WHERE {keeping}""")
         flags: list[object] = ["--edges", edges, "--vertices", self.data / "vertices"]
         return [*flags, "--edge-columns=amount,ts", "--edge-where", keeping]
 

@@ -23,7 +23,7 @@ def aggregate(db: Database, job: Job) -> None:
 
 def degree(db: Database, job: Job) -> None:
     def side(name: str) -> str:
-        return f"""(SELECT near AS id, count(DISTINCT far) AS {name}_degree, count(*) AS {name}_rows,
+        return f"""(SELECT near AS id, count(DISTINCT nullif(far, near)) AS {name}_degree, count(*) AS {name}_rows,
             sum({job["weight"]}) AS {name}_sum FROM {passing(job | {"direction": name})} GROUP BY near)"""
 
     db.sql(f"""CREATE OR REPLACE TABLE expected AS
@@ -57,7 +57,7 @@ def temporal_reach(db: Database, job: Job) -> None:
 
 def cycles(db: Database, job: Job) -> None:
     """It lists every path in time order, so it suits few rows."""
-    db.sql(f"""CREATE OR REPLACE TABLE steps AS FROM {passing(job)};
+    db.sql(f"""CREATE OR REPLACE TABLE steps AS FROM {passing(job)} WHERE src <> dst;
         CREATE OR REPLACE TABLE rings (source BIGINT, members BIGINT[]);
         CREATE OR REPLACE TABLE paths AS SELECT src AS source, dst AS last, [dst] AS members, ts AS time,
             ts + INTERVAL {job["window"]} SECOND AS deadline FROM steps""")

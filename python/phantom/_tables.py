@@ -67,7 +67,10 @@ def to_arrow(data: Any) -> pa.Table:
 def write_parquet(data: Any, path: Path) -> None:
     try:
         pq.write_table(_with_uuid_categories_as_text(to_arrow(data)), path)
-    except pa.ArrowException as error:
+    except (pa.ArrowException, OSError) as error:
+        # Arrow refuses some types with an OSError that has no number.
+        if getattr(error, "errno", None) is not None:
+            raise
         raise InvalidInput(f"a column cannot be sent to the cluster; convert or drop it: {error}") from error
 
 
@@ -114,6 +117,12 @@ def _is_missing(mark: Any) -> bool:
     return type(mark).__name__ == "NAType" or bool(mark != mark)
 
 
+def _in_single_units(times: Any) -> Any:
+    """Arrow would take NumPy's counts of ten seconds for seconds."""
+    unit, count = sys.modules["numpy"].datetime_data(times.dtype)
+    return times if count == 1 else times.astype(f"{times.dtype.kind}8[{unit}]")
+
+
 def _exact_column(values: Any) -> Any:
     """A column that Arrow reads whole. Of a list of times it would keep microseconds, or only the days."""
     if _is_a(values, "polars", "Series"):
@@ -127,6 +136,8 @@ def _exact_column(values: Any) -> Any:
         values = list(values)
     if type(values).__name__ in ("NumpyExtensionArray", "PandasArray"):
         values = values.to_numpy()
+    if _is_a(values, "numpy", "ndarray") and values.dtype.kind in "mM":
+        return _in_single_units(values)
     if _is_a(values, "numpy", "ndarray") and values.dtype.kind == "f":
         # Beside a mask, Arrow would keep a NaN.
         return pa.array(values.filled(float("nan")) if hasattr(values, "mask") else values, from_pandas=True)
@@ -142,6 +153,10 @@ def _exact_column(values: Any) -> Any:
     ):
         # Arrow would take the numbers for days or microseconds.
         raise InvalidInput("a column has numbers among its times; give all of them as one or the other")
+    if any(it.__name__ in ("datetime64", "timedelta64") for it in types):
+        values = [
+            _in_single_units(it) if hasattr(it, "dtype") and it.dtype.kind in "mM" else it for it in values
+        ]
     # Arrow drops the fraction of such a float among integers.
     if "numpy" in sys.modules and (half := sys.modules["numpy"].float16) in types and len(types) > 1:
         return [float(it) if type(it) is half else it for it in values]
@@ -249,7 +264,7 @@ def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table, dict[str, str]]:
 
     An attribute may be called `src`, `dst` or `id`. The dict then says what that column of ids is called.
     """
-    if all(isinstance(vertex, numbers.Integral) for vertex in graph):
+    if all(isinstance(vertex, numbers.Integral) and not isinstance(vertex, bool) for vertex in graph):
         id_type = pa.int64()
     elif all(isinstance(vertex, str) for vertex in graph):
         id_type = pa.string()
@@ -263,6 +278,25 @@ def from_networkx(graph: Any) -> tuple[pa.Table, pa.Table, dict[str, str]]:
     edge_table, ends = _table(["src", "dst"], id_type, edges)
     vertex_table, ids = _table(["id"], id_type, list(graph.nodes(data=True)))
     return edge_table, vertex_table, ends | ids
+
+
+def isolated_nodes(graph: Any) -> list[Any]:
+    return [node for node, degree in graph.degree() if degree == 0]
+
+
+def with_nodes(vertices: Any, nodes: Sequence[Any], id_name: str) -> Any:
+    """The same vertex table in memory, with a row of NULLs for each of these `nodes` that it lacks."""
+    table = to_arrow(vertices)
+    if id_name not in table.column_names:
+        return table
+    listed = set(table[id_name].to_pylist())
+    try:
+        lacking = pa.array([it for it in nodes if it not in listed]).cast(table[id_name].type)
+    except pa.ArrowException as error:
+        raise InvalidInput(
+            f"the graph's isolated nodes are of another type than `{id_name}`: {error}"
+        ) from error
+    return pa.concat_tables([table, pa.table({id_name: lacking})], promote_options="default")
 
 
 def _table(

@@ -61,7 +61,7 @@ _COMMANDS = {
 # What a message quotes is the user's own text, and is matched only so that it is passed over.
 _TERM = re.compile(
     r"""`phantom (?P<command>[a-z -]+)`|`[^`]*`|"(?:[^"\\]|\\.)*"|"""
-    r"""--type (?P<column>[^\s=]+)=(?P<kind>\w+)|"""
+    r"""--type (?P<quote>'?)(?P<column>[^\s=]+)=(?P<kind>\w+(?:\(\d+,\d+\))?)(?P=quote)|"""
     r"""(?<![^\s('])--(?P<flag>[a-z]+(?:-[a-z]+)*)(?: <[^>]*>| (?P<value>'[^']*'))?"""
 )
 

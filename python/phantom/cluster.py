@@ -58,6 +58,7 @@ class Cluster:
         flags = reading_flags(reading)
         if spec is None and (edges is None or (isinstance(edges, list | tuple) and not edges)):
             raise InvalidInput("give `edges`, a table of them, or `spec`, a TOML file that lists tables")
+        isolated = []
         if _tables.is_networkx(edges):
             # The table of an undirected graph has each edge both ways already.
             was_to_be_doubled = _tables.is_undirected(edges) and flags.pop("undirected", None)
@@ -66,9 +67,17 @@ class Cluster:
                     "`edge_where` names `src` or `dst`, but an undirected graph's edges have no first end; "
                     "leave out `undirected` to filter each direction by itself, or filter the graph first"
                 )
+            isolated = [] if vertices is None else _tables.isolated_nodes(edges)
             edges, nodes, renamed = _tables.from_networkx(edges)
             if vertices is not None:
                 renamed.pop("id", None)
+            if (
+                isolated
+                and not isinstance(vertices, str | os.PathLike | list | tuple)
+                and not _is_iceberg(vertices)
+            ):
+                vertices = _tables.with_nodes(vertices, isolated, flags.get("id") or "id")
+                isolated = []
             flags = {
                 **flags,
                 **{flag: name for flag, name in renamed.items() if flags.get(flag) in (None, flag)},
@@ -92,7 +101,10 @@ class Cluster:
             )
         for warning in described["warnings"]:
             warnings.warn(in_python(warning), stacklevel=2)
-        return Graph._from_json(self._command, described)
+        graph = Graph._from_json(self._command, described)
+        if isolated:
+            _refuse_without(graph, isolated)
+        return graph
 
     def submit(
         self,
@@ -266,7 +278,7 @@ class Cluster:
     @contextlib.contextmanager
     def _staged(self, table: Any) -> Iterator[StrPath | None]:
         """A path from which the nodes can read `table`, until the load ends."""
-        if hasattr(table, "metadata_location") and not hasattr(table, "columns"):
+        if _is_iceberg(table):
             # A table of pyiceberg, as its catalogue has committed it.
             table = re.sub(r"^s3[an]:", "s3:", re.sub(r"^file:/+", "/", table.metadata_location))
         if table is None or isinstance(table, str | os.PathLike):
@@ -284,6 +296,23 @@ class Cluster:
             yield path
         finally:
             path.unlink(missing_ok=True)
+
+
+def _is_iceberg(table: object) -> bool:
+    return hasattr(table, "metadata_location") and not hasattr(table, "columns")
+
+
+def _refuse_without(graph: Graph, nodes: list[Any]) -> None:
+    """Removes a snapshot whose vertex files lack some of the isolated `nodes` of its NetworkX graph."""
+    job = graph.degree(sources=nodes, missing_sources="skip").wait()
+    lacking = len(nodes) - (job.status().rows or 0)
+    job.remove()
+    if lacking:
+        graph.remove()
+        raise InvalidInput(
+            f"`vertices` lacks {lacking} of the graph's isolated nodes; list them there, give it as one table "
+            "in memory, or remove them from the graph"
+        )
 
 
 class LocalCluster(Cluster):

@@ -172,8 +172,12 @@ class Graph(Algorithms):
         """Removes the snapshot. Results computed on it stay readable."""
         self._command("rm", graph=self.name, loaded_by=self._loader())
 
-    def _loader(self) -> str | None:
-        """What `--loaded-by` must say to reach this snapshot. It fails if another has taken its place."""
+    def _loader(self) -> str:
+        """What `--loaded-by` must say to reach this snapshot, and no later one of its name."""
+        return f"{self._owner() or ''}/{self.loaded_at or 0}"
+
+    def _owner(self) -> str | None:
+        """The loader to name, if one must be. It fails if another snapshot has taken this one's place."""
         namesakes = [graph for graph in self._command("graphs") if graph["name"] == self.name]
         for graph in namesakes:
             if (graph["user"], graph["loaded_at"], graph["load_seconds"]) == self._identity():

@@ -47,7 +47,7 @@ class Ledger:
             DATE '2020-01-01' + i::INT AS since, (9007199254740993.01 + i)::DECIMAL(20, 2) AS balance
         FROM range(2, 3100) AS numbers(i)""")
         self.db.sql(f"COPY accounts TO '{folder}/accounts.parquet'")
-        self.db.sql("CREATE TABLE stored AS FROM input WHERE src <> dst")
+        self.db.sql("CREATE TABLE stored AS FROM input")
         (folder / "days").mkdir()
         for file in range(3):
             self.db.sql(f"COPY (FROM input WHERE file = {file}) TO '{folder}/days/{file}.parquet'")

@@ -321,19 +321,30 @@ def test_an_amount_that_no_sample_showed_is_kept_and_added_exactly(
     assert kept.wait()["r"].to_arrow()["amount"].to_pylist() == [float(amount)]
 
 
-@pytest.mark.xfail(strict=True, raises=phantom.JobFailed, reason="journal/bugs/text-decimals-overflow.md")
 @pytest.mark.parametrize(
-    ("amount", "value"),
+    ("amount", "value", "total"),
     [
-        ("0.30000000000000004", "sum(amount)"),
-        ("12000000000.50", "sum(amount * amount)"),
+        ("0.30000000000000004", "sum(amount)", 0.1 + 0.2),
+        ("inf", "max(amount)", math.inf),
+        ("12000000000.50", "sum(amount * amount)", Decimal("144000000012000000000.25")),
     ],
-    ids=["late", "square"],
+    ids=["late", "infinite", "square"],
 )
-def test_totals_of_text_that_no_decimal_holds_are_doubles(
-    cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str, value: str
+def test_the_rows_that_no_sample_showed_settle_the_type_of_amounts(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, amount: str, value: str, total: float | Decimal
 ) -> None:
-    load_with_a_late_amount(cluster, name, tmp_path, amount).aggregate({"v": value}, direction="in").wait()
+    (edges := tmp_path / "edges").mkdir()
+    graph = load_with_a_late_amount(cluster, name, edges, amount)
+    jobs = tmp_path / "jobs.jsonl"
+    jobs.write_text(
+        json.dumps({"name": "a", "algorithm": "aggregate", "direction": "in", "values": {"v": value}})
+    )
+    batch = graph.submit(jobs)
+    found = rows_of(batch["a"])[0][1]
+    assert (found, type(found)) == (total, type(total))
+    assert graph.edges_at([0])["amount"].to_pylist() == [float(amount)]
+    batch.save(tmp_path / "out")
+    phantom.command("verify", jobs, results=tmp_path / "out", edges=edges, edge_columns="amount")
 
 
 def test_amounts_give_way_only_in_the_operation_that_needs_it(

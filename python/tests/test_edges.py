@@ -60,7 +60,7 @@ def test_the_rows_at_and_among_vertices_are_duckdbs(
         undirected=undirected,
         edge_where="unused >= 999",
     )
-    loaded = f"SELECT src, dst, {', '.join(KEPT)} FROM {table} WHERE unused >= 999 AND src <> dst"
+    loaded = f"SELECT src, dst, {', '.join(KEPT)} FROM {table} WHERE unused >= 999"
     if undirected:
         loaded += f" UNION ALL SELECT dst, src, {', '.join(KEPT)} FROM ({loaded})"
     [counts] = duckdb.sql(f"SELECT count(*), count(DISTINCT (src, dst)) FROM ({loaded})").fetchall()

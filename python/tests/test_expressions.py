@@ -176,7 +176,7 @@ def test_sums_over_stored_rows_are_those_of_duckdb(cluster: phantom.Cluster, nam
     }
     sums = ", ".join(f"{call} AS {column}" for column, call in values.items())
     rows = "edges e JOIN vertices self ON dst = self.id JOIN vertices other ON src = other.id"
-    passes = "src <> dst AND e.town <> 'Ely' AND e.f >= 0.1"
+    passes = "e.town <> 'Ely' AND e.f >= 0.1"
     grouped = f"SELECT dst AS id, {sums} FROM {rows} WHERE {passes} GROUP BY dst"
     expected = peer.sql(f"FROM (SELECT id FROM vertices) LEFT JOIN ({grouped}) USING (id)")
     plain = {column: call.replace("e.", "") for column, call in values.items()}

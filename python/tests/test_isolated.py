@@ -52,10 +52,10 @@ def graph(cluster: phantom.Cluster) -> phantom.Graph:
     return cluster.load("isolated", EDGES, VERTICES, edge_columns=["amount", "day"])
 
 
-def passing_rows(where: str | None, edge_where: str | None) -> list[tuple[int, int]]:
+def passing_rows(where: str | None, edge_where: str | None, loops: bool = False) -> list[tuple[int, int]]:
     chosen = f"(SELECT id FROM VERTICES WHERE {where or True})"
-    rows = f"FROM EDGES WHERE src <> dst AND src IN {chosen} AND dst IN {chosen} AND ({edge_where or True})"
-    return duckdb.sql(f"SELECT src, dst {rows}").fetchall()
+    rows = f"FROM EDGES WHERE src IN {chosen} AND dst IN {chosen} AND ({edge_where or True})"
+    return duckdb.sql(f"SELECT src, dst {rows} AND ({loops} OR src <> dst)").fetchall()
 
 
 @pytest.mark.parametrize("where", [None, "score > 4"])
@@ -63,16 +63,23 @@ def passing_rows(where: str | None, edge_where: str | None) -> list[tuple[int, i
 def test_every_algorithm_drops_the_vertices_without_a_passing_row(
     graph: phantom.Graph, where: str | None, edge_where: str | None
 ) -> None:
-    joined = sorted({end for row in passing_rows(where, edge_where) for end in row})
-    scopes = {
-        "dropping": {"where": where, "isolated": "drop"},
-        "listing": {"where": f"id IN ({', '.join(map(str, joined))})"},
-        "keeping": {"where": where, "isolated": "keep"},
-    }
+    joined, looped = (
+        sorted({end for row in passing_rows(where, edge_where, loops) for end in row})
+        for loops in (False, True)
+    )
+
+    def scopes(job: dict[str, Any]) -> dict[str, Any]:
+        listed = looped if job["algorithm"] in ("aggregate", "degree") and "over" not in job else joined
+        return {
+            "dropping": {"where": where, "isolated": "drop"},
+            "listing": {"where": f"id IN ({', '.join(map(str, listed))})"},
+            "keeping": {"where": where, "isolated": "keep"},
+        }
+
     batch = graph.submit(
         {"name": f"{name}-{number}", "edge_where": edge_where, **scope, **job}
         for number, job in enumerate(JOBS)
-        for name, scope in scopes.items()
+        for name, scope in scopes(job).items()
     )
     assert batch["keeping-0"].to_arrow().num_rows > len(joined)
     for number, job in enumerate(JOBS):
@@ -104,4 +111,6 @@ def test_the_rows_of_a_job_are_the_same_without_its_isolated_vertices(graph: pha
         "isolated": "drop",
     }
     rows = graph.submit([job])["rows"].to_arrow().to_pydict()
-    assert sorted(zip(rows["src"], rows["dst"], strict=True)) == sorted(passing_rows("score > 4", "day < 4"))
+    assert sorted(zip(rows["src"], rows["dst"], strict=True)) == sorted(
+        passing_rows("score > 4", "day < 4", loops=True)
+    )

@@ -4,12 +4,14 @@ from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 
+import networkx as nx
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from known_issues import column, known_issue, may_be_refused, must_not_fail_with
+from known_issues import column, may_be_refused, must_not_fail_with
 
 import phantom
 
@@ -80,7 +82,6 @@ def test_dates_with_short_years_are_not_ordered_by_letters(cluster: phantom.Clus
         assert column(graph.cc(where="opened < '01-09-22'")) == [1]
 
 
-@known_issue("self-payments-are-dropped")
 def test_a_payment_to_oneself_counts_in_sums_and_rows(cluster: phantom.Cluster, name: str) -> None:
     graph = cluster.load(name, {"src": [1, 1], "dst": [1, 2], "amount": [5, 7]}, edge_columns="amount")
     assert column(graph.aggregate({"paid": "sum(amount)"}, sources=[1]), "paid") == [12]
@@ -120,7 +121,6 @@ def test_a_delta_table_may_be_partitioned_by_its_id(
         assert column(cluster.load(name, EDGE, tmp_path).cc(where="risk = 9")) == [2]
 
 
-@known_issue("valid-delta-tables-are-refused")
 def test_a_delta_table_may_have_whole_amounts_beyond_an_int64(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -195,3 +195,72 @@ def test_numbers_among_times_are_refused_and_a_missing_number_is_null(
         cluster.load(name, EDGE, {"id": [1, 2], "at": [datetime(2026, 1, 1), 1767225600]})
     graph = cluster.load(name, EDGE, {"id": [1, 2], "x": pd.Series([float("nan"), 2000]).array})
     assert column(graph.cc(where="x > 1000")) == [2]
+
+
+def test_the_escapes_of_postgres_are_undone(cluster: phantom.Cluster, name: str, tmp_path: Path) -> None:
+    rows = [["src", "dst", "memo"], [r"c\\tom", "a", r"\\N"], [r"c\tom", "a", r"1\n2\n"], ["d", "a", r"\N"]]
+    graph = cluster.load(name, text_file(tmp_path, *map("\t".join, rows)), edge_columns="memo", escape="\\")
+    found = graph.edges_at(["a"]).sort_by("src").to_pydict()
+    assert (found["src"], found["memo"]) == (["c\tom", "c\\tom", "d"], ["1\n2\n", "\\N", None])
+
+
+@pytest.mark.parametrize("end", ["b\x1a", "b\n\x1a", "b\xa0\n", "\xa0b\n"])
+def test_what_cannot_be_seen_around_an_id_is_no_part_of_it(
+    cluster: phantom.Cluster, name: str, tmp_path: Path, end: str
+) -> None:
+    (tmp_path / "e.csv").write_text(f"src,dst\na,b\nc,{end}", encoding="utf-8")
+    assert column(cluster.load(name, tmp_path / "e.csv").cc()) == ["a", "b", "c"]
+
+
+def test_the_numbers_that_pandas_gives_columns_are_no_edge(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges = text_file(tmp_path, "0,1", "a,b", "b,c")
+    with pytest.raises(phantom.PhantomError, match="may be a header or a row"):
+        cluster.load(name, edges)
+    assert column(cluster.load(name, edges, header=True).cc()) == ["a", "b", "c"]
+
+
+def test_ordered_categories_in_folders_are_not_ordered_by_letters(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    bands = ["low", "medium", "high"]
+    frame = pd.DataFrame({"src": 1, "dst": [2, 3, 4], "band": pd.Categorical(bands, bands, ordered=True)})
+    frame.to_parquet(tmp_path, partition_cols=["band"])
+    with pytest.raises(phantom.PhantomError, match="categories"):
+        cluster.load(name, tmp_path, edge_where="band >= 'medium'")
+    with pytest.raises(phantom.PhantomError, match="categories"):
+        cluster.load(name, tmp_path, edge_columns="band").edges_at([1], edge_where="band >= 'medium'")
+
+
+def test_a_filter_of_a_spec_cannot_name_an_id_with_its_prefix(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges = text_file(tmp_path, "src,dst", "a,x", "a,y")
+    spec = tmp_path / "graph.toml"
+    spec.write_text(f"""[[edges]]\npath = "{edges}"\ndst_prefix = "device:"\nwhere = "dst <> 'device:x'"\n""")
+    with pytest.raises(phantom.PhantomError, match="leave the prefix"):
+        cluster.load(name, spec=spec)
+
+
+def test_a_graph_keeps_its_isolated_nodes_beside_a_vertex_table(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    graph = nx.DiGraph({1: [2], 8: [], 9: []})
+    assert column(cluster.load(name, graph, {"id": [1, 8], "risk": [5, 6]}).cc()) == [1, 2, 8, 9]
+    with pytest.raises(phantom.InvalidInput, match="lacks 1 of"):
+        cluster.load(f"{name}-file", graph, text_file(tmp_path, "id", "8"))
+    assert cluster.load(f"{name}-file", graph, text_file(tmp_path, "id", "8", "9")).vertices == 4
+
+
+def test_what_arrow_cannot_hold_is_invalid_input(cluster: phantom.Cluster, name: str) -> None:
+    for edges in [nx.DiGraph([(True, 2)]), {**EDGE, "x": pa.array([Decimal("1E+3")], pa.decimal128(5, -2))}]:
+        with pytest.raises(phantom.InvalidInput):
+            cluster.load(name, edges)
+
+
+def test_times_in_steps_of_several_units_keep_their_values(cluster: phantom.Cluster, name: str) -> None:
+    times = np.array(["2026-03-01T10:00:10"], "datetime64[10s]")
+    for label, values in [("array", times), ("list", list(times))]:
+        graph = cluster.load(f"{name}-{label}", {**EDGE, "ts": values}, edge_columns="ts")
+        assert times_of(graph) == [datetime.fromisoformat("2026-03-01 10:00:10+00:00")]

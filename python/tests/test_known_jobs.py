@@ -40,16 +40,15 @@ def test_a_placeholder_does_not_hide_that_integers_spell_dates(cluster: phantom.
         assert column(graph.cycles(3, time="day", window=7)) == [1]
 
 
-@known_issue("top-ranks-by-another-column")
 def test_top_ranks_by_the_first_value_as_written(cluster: phantom.Cluster, name: str) -> None:
     payments = {"src": [1, 1, 2], "dst": [8, 9, 9], "amount": [1000, 5, 5]}
     graph = cluster.load(name, payments, edge_columns="amount")
     job = graph.aggregate({"received": "sum(amount)", "payments": "count(*)"}, direction="in").wait()
-    with may_be_refused(r"\bby\b"):
-        assert job.to_arrow(top=1)["id"].to_pylist() == [8]
+    # The client picks so many rows itself.
+    for top in [1, 20_000]:
+        assert job.to_arrow(top=top).to_pylist()[0] == {"id": 8, "payments": 1, "received": 1000}
 
 
-@known_issue("merged-rows-count-as-one")
 @pytest.mark.parametrize("algorithm", ["degree", "aggregate"])
 def test_a_count_of_rows_is_not_one_of_neighbours(
     cluster: phantom.Cluster, name: str, algorithm: str
@@ -63,17 +62,17 @@ def test_a_count_of_rows_is_not_one_of_neighbours(
         assert job.to_arrow().to_pylist()[0].get("out_rows") in (3, None)
 
 
-@known_issue("path-passes-max-depth")
 def test_a_path_keeps_to_its_jobs_depth(cluster: phantom.Cluster, name: str) -> None:
     # The earliest way to 5 has two steps, so only the later one leads on to 9 within the depth.
     payments = {"src": [0, 1, 0, 5], "dst": [1, 5, 5, 9], "ts": [10, 20, 50, 60]}
     graph = cluster.load(name, payments, edge_columns="ts")
-    with may_be_refused("max_depth"):
-        job = graph.temporal_reach([0], time="ts", max_depth=2, paths=True)
-        assert job.to_arrow(path_to=9)["id"].to_pylist() == [0, 5, 9]
+    job = graph.temporal_reach([0], time="ts", max_depth=2, paths=True)
+    path = job.to_arrow(path_to=9).to_pydict()
+    assert path == {"id": [0, 5, 9], "time": [None, 50, 60], "parent": [None, 0, 5]}
+    assert job.to_arrow(path_to=5)["id"].to_pylist() == [0, 1, 5]
+    assert not any(it.name.startswith("path-to") for it in cluster.jobs())
 
 
-@known_issue("latest-rows-lose-their-order")
 def test_the_latest_rows_come_newest_first_up_to_four_mebibytes(cluster: phantom.Cluster, name: str) -> None:
     # Four integers a row make 2.2 MB.
     count = 70_000
@@ -93,7 +92,6 @@ def test_a_long_decimal_is_rounded_once_beside_a_short_float(cluster: phantom.Cl
     assert column(graph.cc(where="near = exact")) == [2]
 
 
-@known_issue("graph-reloaded-behind-its-check")
 def test_a_graph_never_removes_its_successor(
     cluster: phantom.Cluster, name: str, monkeypatch: pytest.MonkeyPatch
 ) -> None:
@@ -115,7 +113,6 @@ def test_a_graph_never_removes_its_successor(
     assert name in cluster.graphs()
 
 
-@known_issue("valid-aggregates-are-refused")
 def test_an_ends_text_may_be_compared_with_an_edge_column(cluster: phantom.Cluster, name: str) -> None:
     payments = {"src": ["a", "a"], "dst": ["b", "c"], "signer": ["a", "z"]}
     graph = cluster.load(name, payments, edge_columns="signer")
@@ -123,7 +120,6 @@ def test_an_ends_text_may_be_compared_with_an_edge_column(cluster: phantom.Clust
         assert column(graph.degree(edge_where="src = signer"), "out_rows") == [1, 0, 0]
 
 
-@known_issue("valid-aggregates-are-refused")
 def test_small_decimals_of_a_wide_type_have_a_sum(cluster: phantom.Cluster, name: str) -> None:
     # This is BigQuery's BIGNUMERIC.
     amounts = pa.array([Decimal("1.5")], pa.decimal256(76, 38))
@@ -132,7 +128,6 @@ def test_small_decimals_of_a_wide_type_have_a_sum(cluster: phantom.Cluster, name
         assert column(graph.aggregate({"paid": "sum(amount)"}, sources=[1]), "paid") == [Decimal("1.5")]
 
 
-@known_issue("leiden-cannot-start-from-string-ids")
 def test_leiden_starts_from_communities_that_are_named_by_strings(
     cluster: phantom.Cluster, name: str
 ) -> None:

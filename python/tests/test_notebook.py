@@ -84,6 +84,7 @@ def test_a_notebook_is_given_tables_in_which_names_stay_text(cluster: Cluster, g
     ("message", "expected"),
     [
         ("give --header or --no-header", "give header=True or header=False"),
+        ("pass --type 'x=decimal(38,2)' to", "pass types={'x': 'decimal(38,2)'} to"),
         ("try --delimiter ';' or --escape '\\'", "try delimiter=';' or escape='\\\\'"),
         ("give --type zip=text", "give types={'zip': 'text'}"),
         ("invalid value 'x' for '--top <N>'", "invalid value 'x' for 'top='"),

@@ -135,7 +135,7 @@ def random_job(draw: random.Random, name: str) -> tuple[dict[str, Any], str]:
     rest = f"""SELECT {columns} FROM whole {" ".join(totals(*it) for it in frames.items())}
         WHERE {scope["rows_where"] or "true"} ORDER BY id"""
     query = f"""WITH kept AS (FROM accounts WHERE {scope["where"] or "true"}),
-        passing AS (FROM edges WHERE src <> dst AND ({scope["edge_where"] or "true"})
+        passing AS (FROM edges WHERE ({scope["edge_where"] or "true"})
             AND src IN (SELECT id FROM kept) AND dst IN (SELECT id FROM kept)),
         whole AS (SELECT passing.*, {ends} FROM passing
             JOIN kept self ON self.id = src JOIN kept other ON other.id = dst)

@@ -44,7 +44,7 @@ impl BatchFile {
         let mut lines = Vec::new();
         for parsed in phantom_format::jobs::parse_batch(&path, &text)? {
             // The job is sent as it was written, even if it is bad, so that the cluster records its failure.
-            let job = serde_json::from_str(texts[parsed.number - 1])?;
+            let job = phantom_api::read_job(texts[parsed.number - 1])?;
             lines.push(Line { number: parsed.number, name: parsed.name, job });
         }
         ensure!(!lines.is_empty(), "{path} holds no job; write one JSON object a line");

@@ -57,21 +57,25 @@ pub async fn load(client: &Client, request: &LoadRequest, console: &Console) -> 
 }
 
 pub fn describe(graph: &Graph) -> String {
+    let loops = count(graph.self_loops);
     let rows = match &graph.edge_columns[..] {
-        [] => format!("Collapsed {} repeated edges", count(graph.repeated_edges)),
-        columns => format!("Kept {} rows with {},", count(graph.rows), list_columns(columns)),
+        [] => format!("Collapsed {} repeated edges and dropped {loops}", count(graph.repeated_edges)),
+        columns => {
+            // An earlier release dropped them.
+            let verb = if graph.rows < graph.input_rows() { "and dropped" } else { "among them" };
+            format!("Kept {} rows with {}, {verb} {loops}", count(graph.rows), list_columns(columns))
+        }
     };
     let skipped = match graph.reused.input_bytes {
         0 => String::new(),
         unread => format!(" Did not read {} of unchanged files again.", size(unread)),
     };
     format!(
-        "Loaded {} in {}: {} vertices and {} edges. {rows} and dropped {} self-loops.{}{skipped}",
+        "Loaded {} in {}: {} vertices and {} edges. {rows} self-loops.{}{skipped}",
         graph.name,
         time(graph.load_seconds),
         count(graph.vertices),
         count(graph.edges),
-        count(graph.self_loops),
         match (graph.reused.placement, graph.by_community) {
             (true, _) => " Kept the earlier placement.",
             (_, true) => " Placed vertices by community.",

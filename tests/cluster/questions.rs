@@ -214,8 +214,7 @@ fn the_rows_at_some_accounts_are_the_same_before_and_after_timelines_are_built_a
                     format!("{} {} {:.2}", row["src"], row["dst"], row["amount"].as_f64().unwrap_or(-1.0))
                 };
                 let mut got = Vec::from_iter(rows.iter().map(spelled));
-                let wanted = (0..ROWS).filter(|&row| ends(row)[0] != ends(row)[1]);
-                let wanted = wanted.filter(|&row| passes(ends(row).map(|it| named.contains(&it)), row));
+                let wanted = (0..ROWS).filter(|&row| passes(ends(row).map(|it| named.contains(&it)), row));
                 let spelled = |row| {
                     format!("{} {} {}.{:02}", name(ends(row)[0]), name(ends(row)[1]), amount(row), row % 100)
                 };

@@ -89,7 +89,9 @@ impl Sample {
             json!({"algorithm": "communities", "iterations": 4}),
             json!({"algorithm": "pagerank", "direction": "in"}),
             json!({"algorithm": "pagerank", "direction": "both", "iterations": 5}),
-            json!({"algorithm": "aggregate", "direction": "both", "values": {"n": "count(*)", "apart": "avg(other.id <> self.id)"}}),
+            json!({"algorithm": "aggregate", "over": "neighbours", "direction": "both", "values": {"n": "count(*)", "apart": "avg(other.id <> self.id)"}}),
+            json!({"algorithm": "aggregate", "values": {"apart": "max(other.id <> self.id)"}}),
+            json!({"algorithm": "degree", "edge_where": "src = dst OR src <> dst"}),
             json!({"algorithm": "degree", "weight": "2", "edge_where": "src = dst OR src <> dst"}),
             json!({"algorithm": "summary", "by": "id", "values": {"n": "count(id)"}}),
         ];

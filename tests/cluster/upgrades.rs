@@ -70,6 +70,7 @@ fn check_refused_untouched(cluster: &Path, data: &Path) -> Result<()> {
 /// Checks every stored result against the reference, and then runs the same jobs on the stored snapshots.
 fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
     let jobs: Vec<Json> = cluster.command("jobs").json()?;
+    let graphs: Vec<phantom_api::Graph> = cluster.command("graphs").json()?;
     for input in fs::read_dir(root.join("input"))? {
         let input = input?.path();
         let snapshot = input.file_name().and_then(|name| name.to_str()).context("a snapshot's name")?;
@@ -79,12 +80,24 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
             cluster.download(job["id"].as_u64().context("a job's id")?, &stored.path().join(name))?;
         }
         let fresh = TempDir::new()?;
-        let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));
-        submit.arg(input.join("jobs.jsonl")).path("--out", &fresh).succeed()?;
         // Only input that needs any flags has this file.
-        let flags = fs::read_to_string(input.join("flags")).unwrap_or_default();
+        let mut flags = fs::read_to_string(input.join("flags")).unwrap_or_default();
+        let graph = graphs.iter().find(|graph| graph.name == snapshot).context("the snapshot is gone")?;
+        let batch = input.join("jobs.jsonl");
+        // Earlier releases went over neighbours where rows had been merged, and dropped the rows of self-loops.
+        if graph.edge_columns.is_empty() {
+            let over_neighbours = r#""aggregate", "over": "neighbours", "values""#;
+            fs::write(
+                &batch,
+                fs::read_to_string(&batch)?.replace(r#""aggregate", "values""#, over_neighbours),
+            )?;
+        } else if graph.rows < graph.input_rows() {
+            flags += " --edge-where src<>dst";
+        }
+        let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));
+        submit.arg(&batch).path("--out", &fresh).succeed()?;
         for results in [stored, fresh] {
-            let verify = cluster.command("verify").arg(input.join("jobs.jsonl")).path("--results", &results);
+            let verify = cluster.command("verify").arg(&batch).path("--results", &results);
             verify
                 .words(&flags)
                 .path("--edges", input.join("edges.csv"))
@@ -98,8 +111,7 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
             format!("{},{},{},{},{}", row["src"], row["dst"], row["amount"], text("ts"), text("kind"))
         };
         let expected = BTreeSet::from_iter(payments.lines().skip(1).map(str::to_owned));
-        let graphs: Vec<Json> = cluster.command("graphs").json()?;
-        let names = graphs.iter().filter_map(|graph| graph["name"].as_str());
+        let names = graphs.iter().map(|graph| graph.name.as_str());
         for name in names.filter(|name| name.ends_with("window")).chain(["payments"]) {
             let stored: Vec<Json> = cluster.command(&format!("edges {name} --at 0")).json()?;
             let lines = BTreeSet::from_iter(stored.iter().map(line));

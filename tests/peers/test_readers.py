@@ -142,7 +142,7 @@ def test_tables_are_read_as_they_were_before_they_were_saved(
         )
         folder = tmp_path / "results" / f"job{number}"
         folder.mkdir(parents=True)
-        degrees.select("*, in_degree AS in_rows, out_degree AS out_rows").write_parquet(
+        degrees.select("*, NULL::BIGINT AS in_rows, NULL::BIGINT AS out_rows").write_parquet(
             str(folder / "result.parquet")
         )
         jobs.append(json.dumps({"name": folder.name, "algorithm": "degree", "where": where}))

@@ -40,7 +40,10 @@ def bfs(graph, sources, direction="out", max_depth=None, paths=False):
 def degree(graph):
     peer = igraph.Graph.from_networkx(graph)
     counts = {way: dict(zip(graph, peer.degree(mode=way), strict=True)) for way in ("in", "out")}
-    return {f"{way}_{what}": counts[way] for what in ("degree", "rows") for way in counts}
+    # The load merges repeats, so the rows cannot be counted.
+    return {f"{way}_degree": counts[way] for way in counts} | {
+        f"{way}_rows": dict.fromkeys(graph) for way in counts
+    }
 
 
 def cc(graph):
@@ -189,6 +192,7 @@ def verify(binary, folder, answers):
         if "parent" in table:
             # Arrow cannot infer the type of a column that holds only NULLs.
             table["parent"] = pa.array(table["parent"], pa.array(ids).type)
+        table |= {name: pa.array(table[name], pa.int64()) for name in table if name.endswith("_rows")}
         pq.write_table(pa.table(table), result / "part.parquet")
     (folder / "jobs.jsonl").write_text("".join(json.dumps(job) + "\n" for job, _ in answers))
     flags = "--edges edges.parquet --vertices vertices.parquet --results results --json"

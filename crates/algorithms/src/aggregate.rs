@@ -10,7 +10,7 @@ use phantom_format::jobs::{Measure, Numbers, OverRows, Packed, Totals};
 use serde::Deserialize;
 
 use crate::algorithm::{Planned, SharedAlgorithm, Sources};
-use crate::values::Values;
+use crate::values::{LACKS_ROWS, Values};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -92,6 +92,11 @@ impl Aggregate {
     /// Runs it with totals of so many words.
     async fn run_in<const WORDS: usize>(&self, graph: &mut Graph) -> Result<()> {
         let Self { values, direction, over } = self;
+        if graph.lacks_rows() && *over == Over::Rows && values.counts_repeats() {
+            return Err(Error::Failed(format!(
+                r#"{LACKS_ROWS}, or give "over": "neighbours" to take each once"#
+            )));
+        }
         if graph.reads_stored_rows() {
             let output = values.output_readings(graph).await?;
             graph.answer(0, output).await;

@@ -1,11 +1,11 @@
 //! Each vertex's numbers of distinct neighbours and of rows, in and out, and with a `weight` its sums. With sources, only those have a row.
 
-use phantom_engine::{Direction, Graph, Members, Output, Result};
+use phantom_engine::{Direction, Error, Graph, Members, Output, Result};
 use phantom_format::jobs::{Cell, Function, Measure, OverRows, Purpose};
 use serde::Deserialize;
 
 use crate::algorithm::{Algorithm, Sources};
-use crate::values::{cells_of, column_of};
+use crate::values::{LACKS_ROWS, cells_of, column_of};
 
 const COLUMNS: [&str; 6] = ["in_degree", "out_degree", "in_rows", "out_rows", "in_sum", "out_sum"];
 /// Those of a measure with a weight. Any other has only the first.
@@ -25,14 +25,22 @@ impl Algorithm for Degrees {
     }
 
     async fn run(&self, graph: &mut Graph) -> Result<Output> {
+        let lacks_rows = graph.lacks_rows();
+        if lacks_rows && self.weight.is_some() {
+            return Err(Error::Failed(LACKS_ROWS.into()));
+        }
         if graph.reads_stored_rows() {
             let readings = [0, 1, 2, 3, 2, 3].map(|measure| graph.readings(measure));
             let column = |members: Members, at: usize| {
                 let function = FUNCTIONS[at / 4];
                 let record = readings[at].in_shard(members);
-                let cells =
+                let numbers = function.gives(readings[at].numbers());
+                let mut cells =
                     cells_of(&members.indices(), function, &FUNCTIONS, |index, word| record(index)[word]);
-                column_of(COLUMNS[at], function.gives(readings[at].numbers()), &cells)
+                if lacks_rows && at >= 2 {
+                    cells.fill(numbers.null_and_overflow()[0]);
+                }
+                column_of(COLUMNS[at], numbers, &cells)
             };
             let columns = self.columns().len();
             let row_bytes = size_of::<u64>() * columns + 2 * size_of::<Cell>();
@@ -41,9 +49,10 @@ impl Algorithm for Degrees {
         }
         let in_degree = graph.degrees(Direction::In).await?;
         let out_degree = graph.degrees(Direction::Out).await?;
-        // Without edge columns a snapshot keeps one row for each pair of vertices, so there are as many rows as neighbours.
+        // If no row was merged, there are as many rows as neighbours.
+        let rows = |neighbours| (!lacks_rows).then_some(neighbours);
         Ok(graph.output(&graph.vertices(), |v| {
-            (in_degree.get(v), out_degree.get(v), in_degree.get(v), out_degree.get(v))
+            (in_degree.get(v), out_degree.get(v), rows(in_degree.get(v)), rows(out_degree.get(v)))
         }))
     }
 

@@ -32,6 +32,7 @@ pub struct Entry {
     pub derives_layout: fn(&Job) -> bool,
     /// Is also told whether the snapshot has edge columns.
     pub needs_stored_rows: fn(&Job, bool) -> bool,
+    pub counts_rows: fn(&Job) -> bool,
     pub sweeps: fn(&Job) -> f64,
     /// Of the whole job, whatever its share.
     pub summed_sources: fn(&Job) -> Option<u64>,
@@ -77,6 +78,7 @@ impl Entry {
                     || ((job.edge_where.is_some() || job.has_sources())
                         && !algorithm.row_measures().is_empty())
             },
+            counts_rows: |job| parameters::<A>(job).needs_stored_rows(true),
             sweeps: |job| parameters::<A>(job).sweeps(planned_sources(job)),
             summed_sources: |job| parameters::<A>(job).summed_sources(planned_sources(job)),
             can_share: can_share::<A>,

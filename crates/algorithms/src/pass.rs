@@ -85,6 +85,7 @@ impl Registry {
                 stops: stops.map(|it| Stops { certain: select(&it.certain), doubtful: select(&it.doubtful) }),
                 readings: input.readings.clone(),
                 reads_stored_rows: input.job.reads_stored_rows,
+                lacks_rows: input.job.lacks_rows,
                 edges: input.edges.clone(),
                 failure,
             });
@@ -119,6 +120,7 @@ fn digest(jobs: &[&Job]) -> JobsDigest {
             user: None,
             uses: Default::default(),
             reads_stored_rows: false,
+            lacks_rows: false,
             rows_per_hundred_edges: None,
             ..Job::clone(job)
         };

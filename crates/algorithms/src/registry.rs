@@ -135,6 +135,11 @@ impl Registry {
         self.checked(job).is_ok_and(|entry| (entry.needs_stored_rows)(job, snapshot_has_edge_columns))
     }
 
+    /// Whether a job goes by rows, among which are those of self-loops. To any other, no vertex has an edge to itself.
+    pub fn counts_rows(self, job: &Job) -> bool {
+        self.checked(job).is_ok_and(|entry| (entry.counts_rows)(job))
+    }
+
     /// Whether a job has any expression over columns, or must know which vertices have rows.
     pub fn reads_columns(self, job: &Job) -> bool {
         job.filters().next().is_some()

@@ -26,6 +26,9 @@ pub struct TemporalReach {
     ties: bool,
     #[serde(default)]
     paths: bool,
+    /// Whether a parent must have been reached early enough with a step to spare.
+    #[serde(default)]
+    last_step: bool,
 }
 
 impl Algorithm for TemporalReach {
@@ -59,6 +62,8 @@ impl Algorithm for TemporalReach {
         let held_back = graph.set();
         let time = graph.field::<i64>();
         let mailbox = graph.mailbox();
+        // The times from before the last round, and the vertices that had one.
+        let earlier = self.last_step.then(|| (graph.field::<i64>(), graph.copy(&sources)));
 
         graph.vertex_map(&sources, |v| mailbox.send(v, Arrival::START));
         let max_depth = self.max_depth.unwrap_or(u64::MAX);
@@ -71,6 +76,10 @@ impl Algorithm for TemporalReach {
                 if !reached.contains(v) || arrival.time < time.get(v) {
                     reached.insert(v);
                     time.set(v, arrival.time);
+                    if let Some((time, reached)) = earlier.as_ref().filter(|_| depth < max_depth) {
+                        reached.insert(v);
+                        time.set(v, arrival.time);
+                    }
                     if !stops_at(v) {
                         mailbox.send(v, arrival);
                     } else if depth < max_depth {
@@ -90,12 +99,15 @@ impl Algorithm for TemporalReach {
         if !self.paths {
             return Ok(graph.output_with_time(&reached, own_time, |_| ()));
         }
+        let (sent_at, senders) =
+            earlier.as_ref().map_or((&time, &reached), |(time, reached)| (time, reached));
         let parents = Parents {
             job: self,
             children: &graph.filter(&reached, |v| others.contains(v)),
-            going_on: &graph.filter(&reached, |v| !stops_at(v)),
+            going_on: &graph.filter(senders, |v| !stops_at(v)),
             sources: &sources,
             time: &time,
+            sent_at,
             parent: graph.field(),
         };
         graph.relay(&parents).await?;
@@ -175,6 +187,7 @@ struct Parents<'a> {
     going_on: &'a Vertices,
     sources: &'a Vertices,
     time: &'a Field<i64>,
+    sent_at: &'a Field<i64>,
     parent: Field<i64>,
 }
 
@@ -199,7 +212,7 @@ impl Relayed for Parents<'_> {
         let questions = questions.await?;
         let replies = relay.pass_on(&questions, |v, questions, courier| {
             let could_send = |it: &&Question| {
-                self.sources.contains(v) || self.going_on.contains(v) && self.time.get(v) < it.time
+                self.sources.contains(v) || self.going_on.contains(v) && self.sent_at.get(v) < it.time
             };
             questions.iter().filter(could_send).for_each(|it| courier.send(it.child, v.key()));
         });

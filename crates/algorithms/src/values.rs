@@ -17,6 +17,10 @@ const LONGEST_NAME: usize = 200;
 /// Each costs a superstep or a share of a sweep, and memory for every vertex.
 const MOST_MEASURES: usize = 128;
 
+/// Why a job cannot count or add up rows.
+pub const LACKS_ROWS: &str = "it needs every row, but the load merged repeated edges or dropped self-loops; \
+                              load the snapshot with --edge-columns to keep them";
+
 #[derive(Deserialize)]
 #[serde(try_from = "BTreeMap<String, String>")]
 pub struct Values {
@@ -156,6 +160,12 @@ impl Values {
     /// What the totals of a measure with these `readings` keep.
     pub fn fold(&self, measure: usize, readings: &Readings) -> Fold {
         Fold::of(self.arguments[measure].purpose(), readings.numbers())
+    }
+
+    /// Whether it matters to some value how often a term comes.
+    pub fn counts_repeats(&self) -> bool {
+        let mut functions = self.arguments.iter().flat_map(|argument| &argument.functions);
+        functions.any(|function| !matches!(function, Function::Least | Function::Greatest))
     }
 
     /// Whether the totals of some measure take [more words](Totals::WIDE) than usual.

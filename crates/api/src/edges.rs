@@ -57,6 +57,9 @@ pub struct Edges {
     pub columns: Vec<RowsColumn>,
     /// If there are more rows, the `after` that gives them.
     pub next: Option<String>,
+    /// The column of times that orders an answer of one page. Whoever joins several pages must sort them by it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<String>,
     /// The ids that were passed over, because the snapshot has no such vertices.
     #[serde(default)]
     pub unknown: Vec<Value>,

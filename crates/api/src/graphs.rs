@@ -16,7 +16,21 @@ pub struct Mention<'a> {
     /// Each user has names of their own.
     pub name: &'a str,
     /// Whose it is. By default it is the caller's, or else the operator's, or else the only one that the caller may use.
+    /// A slash and a snapshot's `loaded_at` may follow or stand alone. No other snapshot of the name will then do.
     pub loaded_by: Option<&'a str>,
+}
+
+impl<'a> Mention<'a> {
+    /// The user, or [`OPERATOR`], if it names one.
+    pub fn loader(self) -> Option<&'a str> {
+        let whole = self.loaded_by?;
+        whole.split_once('/').map_or(Some(whole), |(loader, _)| Some(loader).filter(|it| !it.is_empty()))
+    }
+
+    /// When the snapshot must have been loaded, as it is written. It is 0 for one of a release that did not record that.
+    pub fn loaded_at(self) -> Option<&'a str> {
+        Some(self.loaded_by?.split_once('/')?.1)
+    }
 }
 
 impl<'a, Text: AsRef<str> + ?Sized> From<&'a Text> for Mention<'a> {
@@ -258,7 +272,7 @@ pub struct Graph {
     pub rows: u64,
     /// How many edges of the input repeated another. Without edge columns they were collapsed.
     pub repeated_edges: u64,
-    /// How many self-loops were dropped.
+    /// How many rows of the input were self-loops. Without edge columns they were dropped.
     pub self_loops: u64,
     /// Its vertices' properties.
     pub columns: Vec<Property>,
@@ -304,6 +318,11 @@ pub struct Graph {
 }
 
 impl Graph {
+    /// How many rows of edges its input gave.
+    pub fn input_rows(&self) -> u64 {
+        self.edges + self.repeated_edges + self.self_loops
+    }
+
     /// What `loaded_by` must say to choose it among those of its name.
     pub fn loaded_by(&self) -> String {
         self.user.as_deref().unwrap_or(OPERATOR).to_owned()

@@ -68,6 +68,7 @@ pub struct Submission {
     pub loaded_within: Option<u64>,
     /// The lines of a batch file: objects, each with a `name` of its own.
     #[schema(value_type = Vec<Object>)]
+    #[serde(deserialize_with = "crate::first_value::read_jobs")]
     pub jobs: Vec<serde_json::Value>,
     /// Supersteps between checkpoints; by default the interval adapts to their cost.
     #[schema(minimum = 1)]

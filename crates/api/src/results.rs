@@ -20,6 +20,9 @@ pub struct Manifest {
     /// Whether the job chose those names, so that they mean nothing.
     #[serde(default)]
     pub has_chosen_columns: bool,
+    /// The column by which rows lead, unless it is the first or another is asked for.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_value: Option<String>,
     /// The vertex columns that each part's `with` follows with one of digits, and their precision and scale where those are known.
     #[serde(default)]
     #[schema(value_type = Object)]

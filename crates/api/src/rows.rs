@@ -16,6 +16,7 @@ pub struct RowsRequest {
     /// The rows of these vertices, in this order. A vertex that has none is left out.
     pub ids: Option<Vec<Value>>,
     /// The rows that `parent` leads through from this vertex back to a source, the source first.
+    /// In `temporal_reach` those may be more than `max_depth` allows, and `trace` then finds a path that keeps to it.
     pub path_to: Option<Value>,
     /// Vertex columns to add.
     pub with: Vec<String>,

@@ -4,9 +4,9 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use utoipa::ToSchema;
 
-use crate::{BatchId, RowsColumn};
+use crate::{BatchId, JobStatus, RowsColumn};
 
-/// The most steps in a trace. Of a longer path it has the last ones.
+/// The most steps in a trace that follows parents. Of a longer path it has the last ones.
 pub const MAX_TRACE_STEPS: usize = 24;
 
 /// The most rows that are given for one step.
@@ -51,8 +51,25 @@ pub struct TraceStep {
     pub from: Value,
     /// The vertex that it reaches.
     pub to: Value,
+    /// The time of its rows, as the result has times, if the job goes by those.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub time: Option<i64>,
     /// `src`, `dst` and the edge columns of the rows that the job could take for it.
     pub columns: Vec<RowsColumn>,
     /// Whether there are more such rows than these.
     pub has_more: bool,
+}
+
+impl JobStatus {
+    /// Whether a path of so many steps keeps to the job's `max_depth`. In `temporal_reach` a chain of parents may not, and a trace then
+    /// searches for one that does.
+    pub fn allows_path(&self, steps: usize) -> bool {
+        #[derive(Deserialize)]
+        struct Limit {
+            max_depth: f64,
+        }
+        let spec = self.spec.as_ref().filter(|_| self.algorithm == "temporal_reach");
+        let limit = spec.and_then(|spec| serde_json::from_str(spec.get()).ok());
+        limit.is_none_or(|Limit { max_depth }| steps as f64 <= max_depth)
+    }
 }

@@ -121,10 +121,16 @@ pub fn describe(
             .because(format!("there are {rows} rows, and the limit is {limit}; raise --limit, or {fewer}")));
     }
     let fields = snapshot.row_fields();
+    let time = request.query.order().time.map(|at| fields[columns[at]].name.clone());
     let columns = describe_columns(&Vec::from_iter(columns.iter().map(|&it| fields[it].clone())), encoded)?;
     let end = skip.saturating_add(columns.first().map_or(0, |column| column.values.len() as u64));
     let unknown = unknown.iter().filter_map(|&position| ids.get(position)).map(|id| json!(id)).collect();
-    Ok(Edges { columns, next: (end < rows).then(|| format!("{}{end}", cursor_prefix(snapshot))), unknown })
+    Ok(Edges {
+        columns,
+        next: (end < rows).then(|| format!("{}{end}", cursor_prefix(snapshot))),
+        time,
+        unknown,
+    })
 }
 
 /// A cursor names its snapshot, so that no answer joins the pages of two that had the same name.

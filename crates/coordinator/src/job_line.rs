@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 use phantom_algorithms::Registry;
+use phantom_api::FIRST_VALUE;
 use phantom_format::jobs::{Id, Job, parse_job};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use serde_json::Value;
@@ -27,6 +28,8 @@ pub struct JobLine {
     pub name: String,
     pub user: Option<String>,
     pub algorithm: String,
+    /// The column by which its leading rows are picked, unless that is its first.
+    pub first_value: Option<Arc<str>>,
     /// How many sources it lists.
     sources: u64,
     /// How many sources it asks to have sampled, and the most that its snapshot can give. They are kept with its answer.
@@ -46,7 +49,7 @@ impl JobLine {
         let json = serde_json::value::to_raw_value(line)?;
         let mut question = DefaultHasher::new();
         for (field, value) in line.as_object().into_iter().flatten() {
-            if !matches!(field.as_str(), "name" | "user") && !value.is_null() {
+            if !matches!(field.as_str(), "name" | "user" | FIRST_VALUE) && !value.is_null() {
                 (field, value).hash(&mut question);
             }
         }
@@ -54,6 +57,7 @@ impl JobLine {
             name: text("name").unwrap_or_default().to_owned(),
             user: text("user").map(str::to_owned),
             algorithm: text("algorithm").unwrap_or_default().chars().take(LONGEST_ALGORITHM).collect(),
+            first_value: text(FIRST_VALUE).map(Arc::from),
             sources: line["sources"].as_array().map_or(0, Vec::len) as u64,
             samples: line["samples"].as_u64().unwrap_or(0),
             most_samples: 0,
@@ -107,6 +111,16 @@ impl JobLine {
     /// The same line, with columns that are known.
     pub fn with_columns(&self, columns: Arc<[String]>) -> Self {
         Self { columns: Arc::new(Some(columns).into()), ..self.clone() }
+    }
+
+    /// Whether it is the line `submitted` again. An earlier release noted no first value.
+    pub fn is_repeated_by(&self, submitted: &Self) -> bool {
+        let without_first = || {
+            let mut line: Value = serde_json::from_str(submitted.json()).ok()?;
+            line.as_object_mut()?.remove(FIRST_VALUE)?;
+            Self::new(&line).ok()
+        };
+        self == submitted || (submitted.first_value.is_some() && without_first().as_ref() == Some(self))
     }
 
     /// Reads the line as a job. This takes time in proportion to its length, but does not parse its filter.

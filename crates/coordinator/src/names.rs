@@ -25,8 +25,8 @@ enum Claim {
 
 /// The snapshot or load that `user` means.
 pub fn meant<'a>(view: View<'a>, user: Option<&'a str>, mention: Mention<'a>) -> Result<Name<'a>> {
-    let Mention { name: text, loaded_by } = mention;
-    let expected = loaded_by.map(|loader| Some(loader).filter(|&loader| loader != OPERATOR));
+    let text = mention.name;
+    let expected = mention.loader().map(|loader| Some(loader).filter(|&loader| loader != OPERATOR));
     let mut loaders = usable(view, user, text);
     loaders.retain(|&loader| expected.is_none_or(|expected| loader == expected));
     let claim = |&loader: &Option<&str>| claim_of(view, user, Name { loader, text });
@@ -34,7 +34,7 @@ pub fn meant<'a>(view: View<'a>, user: Option<&'a str>, mention: Mention<'a>) ->
     loaders.retain(|loader| Some(claim(loader)) == first);
     match Vec::from_iter(loaders)[..] {
         [] => Err(rights::no_snapshot(text)),
-        [loader] => Ok(Name { loader, text }),
+        [loader] => check_is_the_same(view, Name { loader, text }, mention),
         ref several => {
             let users = Vec::from_iter(several.iter().flatten().take(10).copied()).join(", ");
             Err(ErrorKind::NotFound.because(format!(
@@ -42,6 +42,16 @@ pub fn meant<'a>(view: View<'a>, user: Option<&'a str>, mention: Mention<'a>) ->
                 phantom_api::NOT_YOURS
             )))
         }
+    }
+}
+
+/// Refuses a snapshot or a load that has taken the place of the one that is meant.
+fn check_is_the_same<'a>(view: View, name: Name<'a>, mention: Mention) -> Result<Name<'a>> {
+    let Some(expected) = mention.loaded_at() else { return Ok(name) };
+    match view.tables.snapshots.named(name) {
+        Ok(snapshot) if expected.parse() == Ok(snapshot.graph.loaded_at.unwrap_or(0)) => Ok(name),
+        _ => Err(ErrorKind::NotFound
+            .because(format!("that snapshot {} was removed, and another has taken its name", name.text))),
     }
 }
 
@@ -68,7 +78,7 @@ pub fn taken_for<'a>(view: View<'a>, user: Option<&'a str>, text: &'a str) -> Na
 /// Refuses to answer `user` from another user's snapshot that they have not asked for. Anyone could otherwise have the night
 /// answered from a graph of their choosing, by loading it under tomorrow's name.
 pub fn check_is_expected(view: View, user: Option<&str>, mention: Mention, name: Name) -> Result<()> {
-    let is_unexpected = mention.loaded_by.is_none() && claim_of(view, user, name) == Claim::Granted;
+    let is_unexpected = mention.loader().is_none() && claim_of(view, user, name) == Claim::Granted;
     let Some(loader) = name.loader.filter(|_| is_unexpected) else { return Ok(()) };
     Err(ErrorKind::Conflict.because(format!(
         "snapshot {} was loaded by the user {loader}, {}; if you mean theirs, say `--loaded-by {loader}`",

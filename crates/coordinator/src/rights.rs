@@ -20,7 +20,8 @@ use crate::tables::records::{JobRecord, SnapshotRecord};
 use crate::view::View;
 
 /// The fields of a job that are known to name no column. Any other is searched, so a new field cannot be forgotten.
-const FIELDS_WITHOUT_COLUMNS: [&str; 10] = [
+const FIELDS_WITHOUT_COLUMNS: [&str; 11] = [
+    phantom_api::FIRST_VALUE,
     "name",
     "user",
     "algorithm",

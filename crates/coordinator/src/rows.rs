@@ -28,7 +28,8 @@ pub fn pick_of(request: &RowsRequest, result: &StoredResult) -> Result<Pick> {
     }
     match (request.top, &request.ids, &request.path_to) {
         (Some(count), None, None) if count <= MAX_ROWS => {
-            let ranking = Ranking::new(&result.columns, result.has_chosen_columns, request.by.as_deref());
+            let by = request.by.as_deref().or(result.first_value.as_deref());
+            let ranking = Ranking::new(&result.columns, result.has_chosen_columns, by);
             ranking.map(|ranking| Pick::Top(count, ranking)).or_else(invalid)
         }
         (None, Some(ids), None) if ids.len() <= MAX_ROWS => {

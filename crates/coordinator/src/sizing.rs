@@ -79,6 +79,7 @@ pub(crate) struct Stored {
 /// Tells a job what its footprint needs to know of its snapshot. Every job that is queued or estimated has come through here.
 pub(crate) fn fit(job: &mut Job, graph: &Graph, has_edge_columns: bool, algorithms: Registry) {
     job.reads_stored_rows = algorithms.needs_stored_rows(job, has_edge_columns);
+    job.lacks_rows = !has_edge_columns && graph.input_rows() > graph.edges;
     let density = (100 * graph.rows).div_ceil(graph.edges.max(1));
     job.rows_per_hundred_edges = algorithms.edge_query(job).map(|_| density.max(100));
 }

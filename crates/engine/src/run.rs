@@ -53,6 +53,8 @@ pub struct JobGraph {
     pub readings: Vec<Readings>,
     /// Whether those were aggregated over the stored rows.
     pub reads_stored_rows: bool,
+    /// Whether the load has merged or dropped some rows of its input.
+    pub lacks_rows: bool,
     /// Its values for the edges, if it has asked for any.
     pub edges: Option<EdgeInput>,
     /// Why it has no answer, if that is known before it runs.
@@ -73,6 +75,7 @@ impl JobGraph {
             stops: None,
             readings: Vec::new(),
             reads_stored_rows: false,
+            lacks_rows: false,
             edges: None,
             failure: None,
         }

@@ -18,6 +18,8 @@ use crate::operand::{Literal, Operand, field_named};
 
 /// What a decimal is given if its own precision is not known. A value that does not fit counts as an overflow.
 const ASSUMED: [usize; 2] = [USUAL_DIGITS, 18];
+/// A wider type with more places, such as BigQuery's `BIGNUMERIC`, would leave a total no room before its point, and counts as unknown.
+const MOST_PLACES_OF_WIDE: usize = 30;
 const OF_AN_INTEGER: [usize; 2] = [19, 0];
 
 /// How the values of an expression of some type are held without rounding, unless they are strings.
@@ -62,7 +64,8 @@ fn precision_of(expression: &Expression, fields: &[Field]) -> Option<[usize; 2]>
             let field = field_named(name, fields).ok()?;
             return if field.kind == Kind::Float {
                 let of_places = field.places.map(|places| [USUAL_DIGITS as u8, places]);
-                Some(field.precision.or(of_places)?.map(usize::from))
+                let precision = field.precision.or(of_places)?.map(usize::from);
+                (precision[0] <= USUAL_DIGITS || precision[1] <= MOST_PLACES_OF_WIDE).then_some(precision)
             } else {
                 Some(OF_AN_INTEGER)
             };

@@ -32,6 +32,7 @@ mod choices;
 mod comparison;
 mod computed;
 mod decimals;
+mod edge_texts;
 mod error;
 mod evaluate;
 mod exact;

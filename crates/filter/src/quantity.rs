@@ -15,6 +15,7 @@ use phantom_format::jobs::{End, Measure, Measured, Number, Numbers, Purpose};
 use crate::Verdicts;
 use crate::bind::{Test, bind, fewest_nulls, or_untyped_as_null};
 use crate::computed::{Computed, Type, union};
+use crate::edge_texts::{self, EdgeText};
 use crate::error::Error;
 use crate::evaluate::Chunk;
 use crate::expression::{Expression, Operation, with_digits};
@@ -115,10 +116,11 @@ impl Quantity {
         let Error(overflow) = Error::overflow_of(purpose.is_exact());
         let Ok(whole) = parse(text) else { return Error(overflow) };
         let equates_ends = |it: &Expression| {
-            let reads = |end| it.columns().iter().any(|name| name.starts_with(end));
+            let is_of_end =
+                |name: &&str| ["self.", "other.", "src", "dst"].iter().any(|end| name.starts_with(end));
             matches!(it, Expression::Operation(Operation::Compare(by), _) if !by.orders())
-                && reads("self.")
-                && reads("other.")
+                && it.columns().len() > 1
+                && it.columns().iter().any(is_of_end)
         };
         let computes = |it: &Expression| matches!(it, Expression::Operation(Operation::Compute(_), _));
         Error(match has_part(&whole, &equates_ends) {
@@ -252,23 +254,30 @@ impl Quantity {
                 offset += terms::width(of_type);
             }
         }
+        let mut of_edges = Vec::new();
+        let rest = &edge_texts::cut(rest, &terms, edge_fields, &mut of_edges);
         let mut texts = Vec::new();
-        find_compared_texts(rest, &terms, &mut texts)?;
+        let all_terms = Vec::from_iter(terms.iter().chain(of_edges.iter().map(|it| &it.term)).cloned());
+        find_compared_texts(rest, &all_terms, &mut texts)?;
+        texts.retain(|pair| pair.iter().all(|&term| term < terms.len()));
         let fields = Vec::from_iter(
             terms
                 .iter()
                 .zip(measured.types.iter().map(|code| Makeup::unpacked(code >> TYPE_BITS)))
                 .flat_map(|(term, makeup)| term.packed_type().fields(&term.name).map(move |it| makeup.on(it)))
+                .chain(of_edges.iter().map(|it| Field::new(&it.term.name, Kind::Int)))
                 .chain(edge_fields.iter().cloned()),
         );
         let (formula, untyped) = or_untyped_as_null(rest, &fields, |rest| self.bind_value(rest, &fields))?;
-        Ok(Combiner(Some(Rest { terms, texts, formula, untyped, numbers: measured.numbers })))
+        Ok(Combiner(Some(Rest { terms, texts, of_edges, formula, untyped, numbers: measured.numbers })))
     }
 
     fn bind_value(&self, expression: &Expression, fields: &[Field]) -> Result<Formula<Test>, Error> {
         let formula = Formula::bind(expression, fields, bind)?;
         let wanted = match self.purpose {
-            Purpose::Label if !matches!(formula.of_type, Type::Int | Type::Null) => "an integer",
+            Purpose::Label if !matches!(formula.of_type, Type::Int | Type::Text | Type::Null) => {
+                "an integer or text"
+            }
             Purpose::Extreme if formula.of_type.is_string() => "a number, a boolean or a time",
             Purpose::Number | Purpose::Sum | Purpose::Spread | Purpose::Weight
                 if !formula.of_type.is_number() =>
@@ -353,10 +362,7 @@ fn find_compared_texts(
     terms: &[Term],
     pairs: &mut Vec<[usize; 2]>,
 ) -> Result<(), Error> {
-    let text = |part: &Expression| {
-        let Expression::Operand(Operand::Column(name)) = part else { return None };
-        terms.iter().position(|term| term.name == *name && term.of_type.is_string())
-    };
+    let text = |part: &Expression| terms::text_named(part, terms);
     match expression {
         Expression::Operation(Operation::Compare(operator), parts)
             if !operator.orders()
@@ -366,8 +372,7 @@ fn find_compared_texts(
             Ok(())
         }
         _ if text(expression).is_some() => Err(Error(
-            "text at one end of an edge meets text at the other only in = or <>, and never an edge column"
-                .into(),
+            "text at one end of an edge meets text at the other, or of the edge, only in = or <>".into(),
         )),
         _ => expression.parts().iter().try_for_each(|part| find_compared_texts(part, terms, pairs)),
     }
@@ -480,6 +485,7 @@ struct Rest {
     terms: Vec<Term>,
     /// The numbers of each two terms of text that are compared.
     texts: Vec<[usize; 2]>,
+    of_edges: Vec<EdgeText>,
     formula: Formula<Test>,
     numbers: Numbers,
     /// The edge columns that were bound as NULLs.
@@ -540,6 +546,12 @@ impl Rest {
             let respelled = self.terms[one].respelled(&self.terms[other], records, edges);
             let overflowed = &mut given[one].1.overflowed;
             *overflowed = union(overflowed.as_ref(), respelled.as_ref());
+        }
+        for text in &self.of_edges {
+            given.push((
+                &text.term.name,
+                text.compute(&Chunk::new(edges, &column), edges, &self.terms, records)?,
+            ));
         }
         let chunk = Chunk { given: &given, ..Chunk::new(edges, &column) };
         chunk.check_untyped(&self.untyped)?;

@@ -8,7 +8,9 @@ use phantom_format::jobs::End;
 use phantom_format::uuids;
 
 use crate::computed::{Computed, Type, if_any};
+use crate::expression::Expression;
 use crate::fixed::Fixed;
+use crate::operand::Operand;
 use crate::{cells, text_dates};
 
 /// A term has two bits in its record's word of flags.
@@ -63,7 +65,14 @@ pub fn packed<const N: usize>(value: Value) -> [u64; N] {
     words
 }
 
+/// The number of the term of text that an expression stands for, if it does.
+pub fn text_named(expression: &Expression, terms: &[Term]) -> Option<usize> {
+    let Expression::Operand(Operand::Column(name)) = expression else { return None };
+    terms.iter().position(|term| term.name == *name && term.of_type.is_string())
+}
+
 /// One term's place in the records.
+#[derive(Clone)]
 pub struct Term {
     pub name: String,
     pub end: End,

@@ -1,5 +1,7 @@
 //! What a load reports of the snapshot that it made.
 
+use phantom_format::columns::Field;
+use phantom_tables::SeenAmounts;
 use serde::{Deserialize, Serialize};
 
 use crate::records::origins::Tally;
@@ -32,6 +34,15 @@ pub struct Summary {
     pub contents: Option<Box<phantom_tables::Contents>>,
     /// One for each shard, in order.
     pub shards: Vec<ShardSummary>,
+}
+
+impl Summary {
+    /// The edge columns that were read as these `fields`, with the types that all their rows decide.
+    pub fn settle(&self, fields: &[Field]) -> Vec<Field> {
+        let mut amounts = SeenAmounts::default();
+        self.tallies.iter().for_each(|tally| amounts.merge(&tally.amounts));
+        amounts.settle(fields)
+    }
 }
 
 /// The size of one shard.

@@ -128,7 +128,7 @@ fn shards(graph: &Graph, ranks: &[usize], nodes: usize) -> Vec<(Vec<i64>, Vec<u8
     }
     let pack = |mut links: Vec<Link>| {
         links.sort_unstable();
-        Link::collapse(&mut links);
+        Link::collapse(&mut links, false);
         pack_block(&links)
     };
     let blocks: Vec<_> = blocks.into_par_iter().map(pack).collect();

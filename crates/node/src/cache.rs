@@ -42,6 +42,8 @@ pub enum Key {
     Timelines(u32),
     /// The numbering of the edges of the layout with this digest.
     EdgeOrder([u8; 32]),
+    /// The same with the self-loops.
+    RowOrder([u8; 32]),
     /// The numbers beside that layout's lists.
     EdgeNumbers([u8; 32]),
     /// Copies of the rows that the peers of that layout hold of its blocks.

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
+use phantom_format::columns::TimeOrder;
 use phantom_format::jobs::Id;
+use phantom_layout::Timelines;
 use phantom_transport::Request;
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +53,16 @@ pub struct EdgeQuery {
     pub columns: Vec<usize>,
     /// Which of the rows that pass the filter each vertex picks, unless it is all of them.
     pub latest: Option<Latest>,
+}
+
+impl EdgeQuery {
+    /// The order of an answer, which does not show where it was read.
+    pub fn order(&self) -> TimeOrder {
+        let time =
+            self.latest.map_or(Timelines::time_among(&self.snapshot.edge_fields), |latest| latest.time);
+        let time = self.columns.iter().position(|&field| Some(field) == time.map(|time| time + 2));
+        TimeOrder { time, is_latest_first: self.latest.is_some() }
+    }
 }
 
 /// A vertex's latest rows.

@@ -40,6 +40,8 @@ pub struct StoredResult {
     pub columns: Vec<String>,
     /// Whether the job chose those names, so that they mean nothing.
     pub has_chosen_columns: bool,
+    /// The column by which rows lead, unless it is the first or another is asked for.
+    pub first_value: Option<String>,
     /// The properties' positions. A decimal's may be followed by that of its digits.
     pub properties: Vec<usize>,
 }

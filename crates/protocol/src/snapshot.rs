@@ -84,7 +84,7 @@ impl Snapshot {
     pub fn loaded(id: RunId, source: &Source, mirroring: Mirroring, summary: &Summary) -> Self {
         let shards =
             summary.shards.iter().map(|shard| ShardSize(shard.vertices, shard.pieces as u32)).collect();
-        let edge_fields = source.edge_fields().to_vec();
+        let edge_fields = summary.settle(source.edge_fields());
         let row_pieces = summary.shards.iter().map(|shard| shard.row_pieces as u32);
         let row_pieces = row_pieces.filter(|_| !edge_fields.is_empty()).collect();
         let row_ends = summary.shards.iter().map(|shard| shard.row_ends);

@@ -56,6 +56,7 @@ pub use self::reading::original::Original;
 pub use self::reading::proof::{Contents, Proof};
 pub use self::spec::{Join, SpecTable};
 pub use self::split::Split;
+pub use self::text::amounts::SeenAmounts;
 pub use self::text::notation::{DateOrder, Notation};
 pub use self::text::options::TextOptions;
 

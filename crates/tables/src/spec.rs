@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 use std::iter::repeat_n;
 
+use phantom_filter::Filter;
 use phantom_format::columns::{Column, Field, Strings};
 use serde::{Deserialize, Serialize};
 
@@ -107,6 +108,24 @@ impl SpecTable {
     /// The names of the columns that come before one of its columns of ids.
     pub(crate) fn leading(&self, column: usize) -> &[String] {
         self.leading.get(column).map_or(&[], Vec::as_slice)
+    }
+
+    /// Its `filter` sees the ids as its files have them, so one that spells out their prefix would never find them.
+    pub(crate) fn refuse_prefixed_ids(&self, filter: &Filter) -> Result<(), Error> {
+        let text = self.filter.as_deref().unwrap_or_default();
+        for ((name, prefix), usual) in self.ids.iter().zip(["src", "dst"]) {
+            let name = name.as_deref().unwrap_or(usual);
+            if let Some(prefix) =
+                prefix.as_deref().filter(|it| it.ends_with(|last: char| !last.is_alphanumeric()))
+                && filter.columns().contains(name)
+                && text.contains(&format!("'{prefix}"))
+            {
+                return Err(Error::Options(format!(
+                    "--spec: a `where` sees `{name:.200}` as the files have it; leave the prefix {prefix:?} out of its ids"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// What goes before each id in one of its columns of ids.

@@ -22,6 +22,8 @@ pub struct Survey {
     pub columns: Vec<Found>,
     /// What its header calls the ids, if they were found only by their places.
     pub id_names: Vec<String>,
+    /// The columns that it leaves to its folders, and that its writer calls ordered categories.
+    pub ordered: Vec<String>,
     pub ranges: Vec<Range<u64>>,
     pub rows: u64,
     pub bytes: u64,

@@ -142,7 +142,9 @@ async fn snapshot_of(request: &EstimateRequest, estimator: &Estimator) -> Result
     };
     let is_meant = |graph: &Graph| {
         graph.name == *name
-            && request.loaded_by.as_ref().map_or(!graph.shadowed, |it| *it == graph.loaded_by())
+            && phantom_api::Mention { name: &graph.name, loaded_by: request.loaded_by.as_deref() }
+                .loader()
+                .map_or(!graph.shadowed, |it| it == graph.loaded_by())
     };
     let snapshot = cluster.graphs().await?.into_iter().find(is_meant);
     snapshot.with_context(|| format!("snapshot {name} is not listed; try again when it is loaded")).map(Some)

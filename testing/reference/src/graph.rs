@@ -21,6 +21,8 @@ pub struct Graph {
     pub(crate) edge_columns: BTreeMap<String, Property>,
     /// The source and the target of each row. Without edge columns, it is filled in when it is first asked for.
     pub(crate) rows: OnceLock<Vec<[u32; 2]>>,
+    /// Whether some rows of its input are repeats or self-loops.
+    pub(crate) has_more_rows_than_edges: bool,
     /// Whether it has only the vertices that one filter keeps.
     pub(crate) is_partial: bool,
 }
@@ -46,8 +48,10 @@ impl Graph {
     }
 
     pub(crate) fn new(numbering: Numbering, edges: Vec<Edge>) -> Self {
+        let rows = edges.len();
         let [successors, predecessors] = Adjacency::both_ways(numbering.len(), edges);
         Self {
+            has_more_rows_than_edges: rows > successors.targets.len(),
             numbering,
             successors,
             predecessors,
@@ -56,6 +60,11 @@ impl Graph {
             rows: OnceLock::new(),
             is_partial: false,
         }
+    }
+
+    /// Whether some rows of its input are not kept.
+    pub(crate) fn lacks_rows(&self) -> bool {
+        self.edge_columns.is_empty() && self.has_more_rows_than_edges
     }
 
     /// The source and the target of each row.

@@ -11,7 +11,7 @@ use foldhash::quality::RandomState;
 use parking_lot::Mutex;
 use phantom_format::columns::{self as columns, Kind};
 use phantom_format::jobs::Id;
-use phantom_tables::{Chunk, Chunks, Error, Ids};
+use phantom_tables::{Chunk, Chunks, Error, Ids, SeenAmounts};
 use rayon::prelude::*;
 
 use crate::graph::{Edge, Vertex};
@@ -91,6 +91,7 @@ fn read_rows(
 ) -> Result<()> {
     let mut ends = Vec::new();
     let mut values = vec![Vec::new(); fields.len()];
+    let mut amounts = SeenAmounts::default();
     for chunk in chunks {
         let Chunk::Edges { src, dst, columns } = chunk? else { bail!("the edge table holds vertices") };
         let number = |id: Id| {
@@ -99,6 +100,7 @@ fn read_rows(
         for (src, dst) in each_id(&src).zip(each_id(&dst)) {
             ends.push([number(src)?, number(dst)?]);
         }
+        amounts.merge(&SeenAmounts::of(fields, &columns));
         for ((values, field), column) in values.iter_mut().zip(fields).zip(&columns) {
             values.extend(column.iter().map(|cell| value(field, cell)));
         }
@@ -107,7 +109,7 @@ fn read_rows(
     let column = |(field, values): (&columns::Field, _)| {
         (field.name.clone(), Property::of_each(values).like(example(field), field))
     };
-    graph.edge_columns = fields.iter().zip(values).map(column).collect();
+    graph.edge_columns = amounts.settle(fields).iter().zip(values).map(column).collect();
     Ok(())
 }
 

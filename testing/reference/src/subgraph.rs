@@ -36,6 +36,8 @@ pub(crate) struct Subgraph<'g> {
     /// What its `stop_where` says of each vertex, if it has one. There is no verdict where that overflows.
     pub stops: Option<Vec<Option<bool>>>,
     pub edge_where: Option<String>,
+    /// Whether a self-loop may pass.
+    counts_loops: bool,
     /// The successors and the predecessors by the rows that pass that.
     passing: Option<[Adjacency; 2]>,
 }
@@ -55,7 +57,12 @@ impl<'g> Subgraph<'g> {
             stops.is_none() || ["bfs", "temporal_reach"].contains(&job.algorithm.as_str()),
             "only a search takes `stop_where`"
         );
-        let mut subgraph = Self { graph, selected, stops, edge_where: job.edge_where.clone(), passing: None };
+        let counts_loops = match job.algorithm.as_str() {
+            "aggregate" => job.params.get("over").is_none_or(|over| over != "neighbours"),
+            algorithm => ["degree", "rows"].contains(&algorithm),
+        };
+        let mut subgraph =
+            Self { graph, selected, stops, counts_loops, edge_where: job.edge_where.clone(), passing: None };
         let mut job = job.clone();
         // Those two read the rows themselves, and with sources only some rows may fail them.
         let reads_few_rows = job.has_sources() && ["aggregate", "degree"].contains(&job.algorithm.as_str());
@@ -181,7 +188,8 @@ pub(crate) fn passing_rows(
     let passes = |(number, &[src, dst]): (usize, &[u32; 2])| {
         let row = [src as Vertex, dst as Vertex, number];
         let verdict = match &filter {
-            _ if src == dst || !graph.contains(row[0]) || !graph.contains(row[1]) => Some(false),
+            _ if src == dst && !graph.counts_loops => Some(false),
+            _ if !graph.contains(row[0]) || !graph.contains(row[1]) => Some(false),
             _ if !are_read(row[0], row[1]) => Some(false),
             Some(filter) => filter.verdict(row)?,
             None => Some(true),

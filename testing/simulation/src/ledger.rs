@@ -77,7 +77,6 @@ impl Ledger {
                 ledger.payments.push(Payment { src: src.clone(), dst: dst.clone(), amount, ts });
             }
         }
-        ledger.payments.retain(|payment| payment.src != payment.dst);
 
         let [edges, vertices] = ["payments.csv", "accounts.csv"].map(|name| folder.join(name));
         write(&edges, "src,dst,amount,ts", rows.into_iter(), 0)?;
@@ -205,7 +204,12 @@ mod tests {
         let columns = ["src", "dst", "amount", "ts"].into_iter().enumerate().map(column).collect();
         let request = EdgesRequest { latest: Some(2), time: Some("ts".into()), ..EdgesRequest::default() };
         ledger
-            .check_latest(&ids, &request, |_| true, &Edges { columns, next: None, unknown: Vec::new() })
+            .check_latest(
+                &ids,
+                &request,
+                |_| true,
+                &Edges { columns, next: None, time: None, unknown: Vec::new() },
+            )
             .is_ok()
     }
 

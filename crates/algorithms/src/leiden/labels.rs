@@ -8,9 +8,10 @@ use phantom_format::jobs::Measured;
 pub(super) struct Start(pub Readings);
 
 impl Start {
+    /// The label that a vertex had. Text names groups to begin from, and gives no label.
     fn of(&self, v: Vertex) -> Option<i64> {
-        let record = self.0.of(v);
-        (record != Measured::NO_KEY).then_some(record[0] as i64)
+        let [value, mark] = self.key(v);
+        (mark == 1).then_some(value as i64)
     }
 
     fn key(&self, v: Vertex) -> [u64; 2] {
@@ -20,9 +21,11 @@ impl Start {
     /// Gives each vertex one address for each value, or its own if it has none.
     pub async fn find_groups(&self, graph: &mut Graph, leader: &Field<Address>) -> Result<()> {
         let vertices = graph.vertices();
-        let grouped = graph.filter(&vertices, |v| self.of(v).is_some());
+        let grouped = graph.filter(&vertices, |v| self.key(v) != Measured::NO_KEY);
         let first = graph.group(&grouped, |v| self.key(v)).await?;
-        graph.vertex_map(&vertices, |v| leader.set(v, self.of(v).map_or(v.address(), |_| first.get(v))));
+        graph.vertex_map(&vertices, |v| {
+            leader.set(v, if grouped.contains(v) { first.get(v) } else { v.address() })
+        });
         Ok(())
     }
 

@@ -123,6 +123,7 @@ mod tests {
             pieces: Vec::new(),
             columns: Vec::new(),
             has_chosen_columns: false,
+            first_value: None,
             decimals: Default::default(),
             rows: 0,
             parts: (0..SHARDS).map(part).collect(),

@@ -1,7 +1,7 @@
 //! A few rows of a result or of a snapshot, which the nodes pick so that no others travel.
 
 use phantom_api::{EdgesRequest, ErrorKind, JobId, Result, RowsColumn, RowsRequest};
-use phantom_format::columns::{Column, Field, Kind, decimal};
+use phantom_format::columns::{Column, Field, Kind, TimeOrder, decimal};
 use serde_json::Value;
 
 use super::source::damaged;
@@ -10,13 +10,13 @@ use crate::Client;
 
 /// The rows that `request` asks for. A path that the cluster answers in stretches is followed to its source.
 pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<Table> {
-    if let Some(source) = &request.path_to
-        && client.job(id).await?.algorithm == "cycles"
-    {
+    let Some(end) = &request.path_to else { return table_of(&[client.rows(id, request).await?.columns]) };
+    let job = client.job(id).await?;
+    if job.algorithm == "cycles" {
         if !request.with.is_empty() {
             return Err(ErrorKind::Invalid.because("a cycle's rows are payments, and take no vertex columns"));
         }
-        let mut steps = Vec::from_iter(client.trace(id, source).await?.into_iter().map(|step| step.columns));
+        let mut steps = Vec::from_iter(client.trace(id, end).await?.into_iter().map(|step| step.columns));
         steps.iter_mut().flatten().for_each(|column| column.values.truncate(1));
         return table_of(&steps);
     }
@@ -24,7 +24,20 @@ pub async fn pick(client: &Client, id: JobId, request: &RowsRequest) -> Result<T
     while let Some(rest) = stretches.last().and_then(|last| last.rest_of_path.clone()) {
         stretches.push(client.rows(id, &RowsRequest { path_to: Some(rest), ..request.clone() }).await?);
     }
-    table_of(&Vec::from_iter(stretches.into_iter().rev().map(|rows| rows.columns)))
+    let path = table_of(&Vec::from_iter(stretches.into_iter().rev().map(|rows| rows.columns)))?;
+    if job.allows_path(path.columns[0].len().saturating_sub(1)) {
+        return Ok(path);
+    }
+    let steps = client.trace(id, end).await?;
+    let ids = steps.first().map(|step| &step.from).into_iter().chain(steps.iter().map(|step| &step.to));
+    let request = RowsRequest { ids: Some(ids.cloned().collect()), path_to: None, ..request.clone() };
+    let mut columns = client.rows(id, &request).await?.columns;
+    let [_, times, parents, ..] = &mut columns[..] else { return Err(damaged("it has no parents")) };
+    for ((time, parent), step) in times.values.iter_mut().zip(&mut parents.values).skip(1).zip(steps) {
+        *time = step.time.into();
+        *parent = step.from;
+    }
+    table_of(&[columns])
 }
 
 /// All the rows of a snapshot that `request` asks for, however many pages they take, and those of its ids that are unknown.
@@ -36,7 +49,13 @@ pub async fn pick_edges(client: &Client, graph: &str, request: &EdgesRequest) ->
         pages.push(page.columns);
         request.after = page.next;
         if request.after.is_none() {
-            return Ok((table_of(&pages)?, page.unknown));
+            let mut table = table_of(&pages)?;
+            if pages.len() > 1 {
+                let time = table.fields.iter().position(|field| Some(&field.name) == page.time.as_ref());
+                table.columns =
+                    TimeOrder { time, is_latest_first: request.latest.is_some() }.sort(&table.columns);
+            }
+            return Ok((table, page.unknown));
         }
     }
 }

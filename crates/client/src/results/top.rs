@@ -70,6 +70,7 @@ pub async fn top(
     if !manifest.pieces.is_empty() {
         return Err(invalid(phantom_api::NOT_BY_VERTEX.to_owned()));
     }
+    let by = by.or(manifest.first_value.as_deref());
     let ranking = Ranking::new(&manifest.columns, manifest.has_chosen_columns, by).map_err(invalid)?;
     let mut shards = stream::iter(0..manifest.parts.len())
         .map(|shard| async move {

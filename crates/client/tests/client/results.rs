@@ -72,6 +72,7 @@ fn result(
             pieces: Vec::new(),
             columns: column.into_iter().map(Into::into).collect(),
             has_chosen_columns: false,
+            first_value: None,
             decimals: Default::default(),
             rows,
             parts,

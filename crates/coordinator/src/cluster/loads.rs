@@ -158,7 +158,7 @@ impl Cluster {
         }
         let (snapshot, _) = rights::named(view, user, meant)?;
         let name = mention.name;
-        let is_unasked = user.is_none() && mention.loaded_by.is_none() && snapshot.has_had_namesake;
+        let is_unasked = user.is_none() && mention.loader().is_none() && snapshot.has_had_namesake;
         if let Some(loader) = meant.loader.filter(|_| is_unasked) {
             return Err(ErrorKind::NotFound.because(format!(
                 "there is no snapshot {name} of yours; to remove that of the user {loader}, say `--loaded-by {loader}`"

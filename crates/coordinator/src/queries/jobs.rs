@@ -145,7 +145,7 @@ pub fn repeated_batch(view: View, submitted: &CheckedBatch) -> Result<Option<Bat
                 .standing_for(job, batch)
                 .is_some_and(|it| meant.is_none_or(|name| name.loader == it.full_name().loader)),
         };
-        is_on_it && job.line == submitted.jobs[(job.id.0 - first) as usize]
+        is_on_it && job.line.is_repeated_by(&submitted.jobs[(job.id.0 - first) as usize])
     };
     let is_repeat = batch.graph == submitted.graph
         && batch.jobs.end.0 - first == submitted.jobs.len() as u64

@@ -83,7 +83,15 @@ pub fn stored(
     let properties = properties(view, record, with, user)?;
     let columns = columns.to_vec();
     let has_chosen_columns = view.algorithms.has_chosen_columns(&job.line.algorithm);
-    Ok(StoredResult { snapshot: record.shape.clone(), output, columns, has_chosen_columns, properties })
+    let first_value = job.line.first_value.as_deref().map(String::from);
+    Ok(StoredResult {
+        snapshot: record.shape.clone(),
+        output,
+        columns,
+        has_chosen_columns,
+        first_value,
+        properties,
+    })
 }
 
 /// The blobs of that. A shard's own would show the ids of all its vertices, so a user who has no grant is given cut ones.
@@ -130,6 +138,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
     Ok(Manifest {
         columns: columns.to_vec(),
         has_chosen_columns: true,
+        first_value: None,
         decimals: BTreeMap::new(),
         rows: answer.rows,
         parts: Vec::new(),
@@ -138,7 +147,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
 }
 
 fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
+    let StoredResult { snapshot, output, columns, has_chosen_columns, first_value, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     check_chunks(&snapshot, &properties)?;
     let holders = |object| view.replication.holders(object).unwrap_or_default();
@@ -187,7 +196,15 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     let fields = Vec::from_iter(properties.iter().map(|&field| snapshot.fields[field].clone()));
     let decimals = decimal::paired(&fields, &properties).filter(|(.., digits)| digits.is_some());
     let decimals = decimals.map(|(field, ..)| (field.name.clone(), field.precision)).collect();
-    Ok(Manifest { columns, has_chosen_columns, decimals, rows: answer.rows, parts, pieces: Vec::new() })
+    Ok(Manifest {
+        columns,
+        has_chosen_columns,
+        first_value,
+        decimals,
+        rows: answer.rows,
+        parts,
+        pieces: Vec::new(),
+    })
 }
 
 /// What a job's result says of its snapshot.

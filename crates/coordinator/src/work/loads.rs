@@ -336,7 +336,8 @@ impl Load {
             user: self.user.clone(),
             vertices: summary.vertices,
             edges: summary.edges,
-            rows: summary.edges + if shape.edge_fields.is_empty() { 0 } else { summary.repeated_edges },
+            rows: summary.edges
+                + if shape.edge_fields.is_empty() { 0 } else { summary.repeated_edges + summary.self_loops },
             repeated_edges: summary.repeated_edges,
             self_loops: summary.self_loops,
             columns: shape.fields.iter().filter(|field| field.is_visible()).map(property).collect(),

@@ -83,6 +83,11 @@ impl Graph {
         self.jobs[self.job].reads_stored_rows
     }
 
+    /// Whether the load has merged or dropped some rows of its input, so that nothing can count those.
+    pub fn lacks_rows(&self) -> bool {
+        self.jobs[self.job].lacks_rows
+    }
+
     /// Runs a superstep that gives each vertex the merged values of its edges in a direction. `fold` is shown some runs of
     /// edges with the records of their ends, and appends the value of each run. It runs wherever those edges are.
     pub async fn gather<M: Merge>(

@@ -15,6 +15,7 @@ mod compressed;
 pub mod decimal;
 mod json;
 mod narrow;
+mod order;
 mod strings;
 pub mod time;
 pub mod windows;
@@ -29,6 +30,7 @@ pub use builder::ColumnBuilder;
 pub use codec::Corrupt;
 pub use column::{Column, Value};
 pub use narrow::Narrow;
+pub use order::TimeOrder;
 pub use strings::Strings;
 
 /// What a column's values mean.

@@ -96,14 +96,15 @@ impl Link {
     }
 
     /// Merges the links in `sorted` that join the same pair, keeping the directions of all of them. Returns how
-    /// many directed edges remain.
-    pub fn collapse(sorted: &mut Vec<Self>) -> u64 {
+    /// many directed edges remain, apart from the self-loops of a block that `is_within_shard`.
+    pub fn collapse(sorted: &mut Vec<Self>, is_within_shard: bool) -> u64 {
         sorted.dedup_by(|next, kept| {
             let same = next.0 >> 2 == kept.0 >> 2;
             kept.0 |= if same { next.0 } else { 0 };
             same
         });
-        sorted.iter().map(|link| 1 + u64::from(link.0 & 3 == 3)).sum()
+        let is_loop = |link: &Self| is_within_shard & (link.row() == link.column());
+        sorted.iter().map(|link| u64::from(!is_loop(link)) + u64::from(link.0 & 3 == 3)).sum()
     }
 }
 

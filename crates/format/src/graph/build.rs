@@ -44,7 +44,7 @@ pub fn link_shards(keys: Vec<Vec<i64>>, edges: &[(i64, i64)]) -> Vec<(Vec<i64>, 
     let mut blocks = BTreeMap::new();
     for (pair, mut links) in links {
         links.sort_unstable();
-        Link::collapse(&mut links);
+        Link::collapse(&mut links, false);
         blocks.insert(pair, pack_block(&links));
     }
 

@@ -17,7 +17,7 @@ use crate::graph::shard::ShardId;
 pub enum Origins {
     /// Those of some rows of the blocks that it holds.
     Rows(RowOrigins),
-    /// Those of some self-loops, with their ids. No block has them, but their vertices exist for as long as they do.
+    /// Those of some self-loops without edge columns, with their ids. No block has them, but their vertices exist for as long as they do.
     Loops(Vec<u32>, Column),
 }
 

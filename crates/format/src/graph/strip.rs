@@ -23,6 +23,8 @@ pub struct Strip {
     previous: (u32, u32),
     links: usize,
     is_transposed: bool,
+    /// It is known only of a stored block.
+    meets_diagonal: bool,
 }
 
 impl Strip {
@@ -35,6 +37,7 @@ impl Strip {
             previous: cursor.previous,
             links: links.len(),
             is_transposed: false,
+            meets_diagonal: false,
         }
     }
 
@@ -47,12 +50,15 @@ impl Strip {
             let previous = cursor.previous;
             let links = left.min(LINKS);
             let mut in_range = true;
+            let mut meets_diagonal = false;
             cursor.advance(links, false, |batch| {
                 let largest = |indices: &[u32]| indices.iter().fold(0, |largest, &index| index.max(largest));
                 in_range &= largest(batch.rows) < rows && largest(batch.columns) < columns;
+                meets_diagonal |=
+                    batch.rows.iter().zip(batch.columns).fold(false, |any, (a, b)| any | (a == b));
             })?;
             ensure(in_range, "a link names a vertex that its shard does not have")?;
-            strips.push(Self { groups, previous, links, is_transposed: false });
+            strips.push(Self { groups, previous, links, is_transposed: false, meets_diagonal });
             left -= links;
         }
         cursor.reader.finish().map(|()| strips)
@@ -97,6 +103,34 @@ impl Strip {
             links.extend_from_slice(&passing[..count]);
         });
         Self { is_transposed: self.is_transposed, ..Self::pack(&links) }
+    }
+
+    /// The same strip of a shard's own block without its self-loops, whose numbers it adds to `loops`. `edge` is the number of
+    /// its first edge, and becomes that of the next strip's.
+    pub(crate) fn without_loops(self, edge: &mut u64, loops: &mut Vec<u64>) -> Self {
+        let earlier_loops = loops.len();
+        self.visit(|batch| {
+            for (row, column, way) in batch.iter() {
+                if row == column {
+                    loops.push(*edge);
+                }
+                *edge += 1 + u64::from(way == Way::Both);
+            }
+        });
+        if loops.len() == earlier_loops {
+            return self;
+        }
+        let mut links = Vec::with_capacity(self.links);
+        self.visit(|batch| {
+            let others = batch.iter().filter(|(row, column, _)| row != column);
+            links.extend(others.map(|(row, column, way)| Link::new(row, column, way)));
+        });
+        Self::pack(&links)
+    }
+
+    /// Whether some link has the same index in its row and its column.
+    pub(crate) fn meets_diagonal(&self) -> bool {
+        self.meets_diagonal
     }
 
     /// The number of links.

@@ -2,6 +2,9 @@
 //!
 //! The stored form is the shard's number, its count of vertices, the number of shards and each block's length, all as
 //! varints, and then the blocks.
+//!
+//! If a snapshot keeps edge columns, a shard's own block also has a link for each vertex with a self-loop, since rows are stored
+//! by their links. Only readers of rows ask for those, so no layout or algorithm meets one.
 
 use std::ops::Range;
 
@@ -28,6 +31,7 @@ pub struct Topology {
     strips: Vec<Strip>,
     /// Where each shard's block starts in `strips`, and where the last one ends.
     offsets: Vec<usize>,
+    loops: Vec<u64>,
 }
 
 /// What a stored topology opens with.
@@ -82,7 +86,7 @@ impl Topology {
         (bytes, places)
     }
 
-    /// Checks a stored shard, and keeps its bytes.
+    /// Checks a stored shard, and keeps its bytes. It leaves out the [self-loops](Self::omitted_loops).
     pub fn decode(bytes: Bytes) -> Result<Self, Malformed> {
         Self::decode_excerpt(bytes, |_| None)
     }
@@ -90,8 +94,31 @@ impl Topology {
     /// The same for an [excerpt](crate::graph::omit_blocks). `omitted` gives the block with a shard if it was left out.
     pub fn decode_excerpt(
         bytes: Bytes,
-        mut omitted: impl FnMut(ShardId) -> Option<Bytes>,
+        omitted: impl FnMut(ShardId) -> Option<Bytes>,
     ) -> Result<Self, Malformed> {
+        let whole = Self::read(bytes, omitted)?;
+        if !whole.strips(whole.shard).iter().any(Strip::meets_diagonal) {
+            return Ok(whole);
+        }
+        let mut loops = Vec::new();
+        let mut edge = 0;
+        let block = |other: ShardId| {
+            let strips = whole.strips(other).iter().cloned();
+            match other == whole.shard {
+                true => strips.map(|strip| strip.without_loops(&mut edge, &mut loops)).collect(),
+                false => strips.collect(),
+            }
+        };
+        let simple = whole.with_blocks((0..whole.shards()).map(ShardId).map(block));
+        Ok(Self { bytes: whole.bytes, loops, ..simple })
+    }
+
+    /// As [`decode`](Self::decode), with the self-loops, so that its edges are those of the stored rows.
+    pub fn decode_with_loops(bytes: Bytes) -> Result<Self, Malformed> {
+        Self::read(bytes, |_| None)
+    }
+
+    fn read(bytes: Bytes, mut omitted: impl FnMut(ShardId) -> Option<Bytes>) -> Result<Self, Malformed> {
         let Header { shard, vertices, lengths, size } = Header::read(&bytes)?;
         let mut reader = Reader::new(&bytes[size..]);
         let mut strips = Vec::new();
@@ -112,7 +139,7 @@ impl Topology {
             offsets.push(strips.len());
         }
         reader.finish()?;
-        Ok(Self { shard, vertices, bytes, strips, offsets })
+        Ok(Self { shard, vertices, bytes, strips, offsets, loops: Vec::new() })
     }
 
     /// The same shard with other edges: for each shard in order, the strips of its block. It has no stored [bytes](Self::bytes).
@@ -123,7 +150,12 @@ impl Topology {
             strips.extend(block.into_iter().filter(|strip| strip.links() > 0));
             offsets.push(strips.len());
         }
-        Self { bytes: Bytes::new(), strips, offsets, ..*self }
+        Self { bytes: Bytes::new(), strips, offsets, loops: Vec::new(), ..*self }
+    }
+
+    /// The self-loops that were left out of its own block, by their numbers among the stored edges of that, ascending.
+    pub fn omitted_loops(&self) -> &[u64] {
+        &self.loops
     }
 
     /// Which shard this is.
@@ -168,7 +200,7 @@ impl Topology {
     }
 
     /// Calls `visit(index here, index in other, whether it leaves here)` for each directed edge between the two shards.
-    /// Both shards see the same order, which is that of the block's stored rows.
+    /// Both shards see the same order. With any self-loops, it is that of the block's stored rows.
     pub fn edges(&self, other: ShardId, visit: impl FnMut(u32, u32, bool)) {
         self.edges_in(other, 0..self.strips(other).len(), visit);
     }

@@ -143,11 +143,15 @@ pub fn parse_job(value: &Value) -> Result<Job, String> {
     if value.get("used").is_some() {
         return Err("unknown field `used`; did you mean `uses`?".to_owned());
     }
-    if let Some(field) = ["share_of_sources", "reads_stored_rows", "rows_per_hundred_edges"]
+    if let Some(field) = ["share_of_sources", "reads_stored_rows", "lacks_rows", "rows_per_hundred_edges"]
         .iter()
         .find(|&field| value.get(field).is_some())
     {
         return Err(format!("unknown field `{field}`"));
+    }
+    let first = &value["first_value"];
+    if !first.is_null() && first.as_str().is_none_or(|name| value["values"].get(name).is_none()) {
+        return Err("`first_value` must name one of the `values`; leave it out".to_owned());
     }
     if !value["uses"].is_null() {
         uses::check(&value["uses"])?;

@@ -107,6 +107,9 @@ pub struct Job {
     /// The jobs whose results its filters read, by the aliases that the filters give them.
     #[serde(default, deserialize_with = "uses::or_none", skip_serializing_if = "BTreeMap::is_empty")]
     pub uses: BTreeMap<String, Target>,
+    /// Which of its `values` was written first, if that is not the first by name. Its leading rows go by that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_value: Option<String>,
     /// Where those results are stored. Only [`bind`](Self::bind) sets it, and no user can.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub used: Vec<UsedResult>,
@@ -116,6 +119,9 @@ pub struct Job {
     /// Whether it is answered from the stored rows of the edges, and not from the layout. Only the coordinator sets it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub reads_stored_rows: bool,
+    /// Whether its snapshot's load merged or dropped rows, for want of edge columns. Only the coordinator sets it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_rows: bool,
     /// How many rows its snapshot stores for that many edges, if its memory may go by rows. Only the coordinator sets it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub rows_per_hundred_edges: Option<u64>,

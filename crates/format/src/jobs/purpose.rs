@@ -15,7 +15,7 @@ pub enum Purpose {
     Presence,
     /// Two words that are equal only for equal values, or [`Measured::NO_KEY`] for NULL. Its text is a column's name.
     Key,
-    /// As [`Key`](Self::Key), for a column of integers. The first word is the integer.
+    /// As [`Key`](Self::Key), for a column of integers or text. Only an integer has 1 as its second word, and is the first.
     Label,
     /// Whether it is true. It reads only a row's own columns.
     Condition,

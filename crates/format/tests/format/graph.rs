@@ -84,7 +84,7 @@ proptest! {
         let way = |out| if out { Way::Out } else { Way::In };
         let mut links: Vec<_> = pairs.iter().map(|&(row, column, out)| Link::new(row, column, way(out))).collect();
         links.sort();
-        prop_assert_eq!(Link::collapse(&mut links), BTreeSet::from_iter(pairs).len() as u64);
+        prop_assert_eq!(Link::collapse(&mut links, false), BTreeSet::from_iter(pairs).len() as u64);
         let mut unpacked = Vec::new();
         visit_block(&pack_block(&links), |row, column, way| unpacked.push(Link::new(row, column, way)))?;
         prop_assert_eq!(unpacked, links);

@@ -154,7 +154,7 @@ impl PackBlocks<'_> {
         if links.is_empty() {
             return Ok(());
         }
-        self.distinct_edges.fetch_add(Link::collapse(&mut links), Relaxed);
+        self.distinct_edges.fetch_add(Link::collapse(&mut links, other == shard), Relaxed);
         let link_count = links.len();
         let block = pack_block(&links);
         drop(links);

@@ -68,7 +68,10 @@ pub async fn shuffle<'a>(
         for (shard, number) in ends.shards.iter_mut().zip(&mut ends.numbers) {
             (*shard, *number) = locate(*shard, *number);
         }
-        inside.fetch_add(ends.edges().filter(|[(from, _), (to, _)]| from == to).count() as u64, Relaxed);
+        inside.fetch_add(
+            ends.edges().filter(|[from, to]| from.0 == to.0 && from != to).count() as u64,
+            Relaxed,
+        );
         let all = Outgoing { ends, origins: read.origins(batch)?, columns: read.columns(loader, batch)? };
         Ok(if do_all_lack { all } else { all.only_to(&lacking) })
     };

@@ -160,7 +160,7 @@ impl Edges {
         self.rows.load(Relaxed)
     }
 
-    /// How many of those were dropped as self-loops.
+    /// How many of those were self-loops.
     pub fn self_loops(&self) -> u64 {
         self.self_loops.load(Relaxed)
     }

@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use phantom_bsp::{Frame, FrameReader, Outbox, Result, Round};
 use phantom_format::columns::Column;
-use phantom_tables::{Chunk, Ids};
+use phantom_tables::{Chunk, Ids, SeenAmounts};
 
 use super::dictionary::Dictionary;
 use super::{Edges, Section, batch_bytes, batch_size, batches_in_hand};
@@ -141,7 +141,8 @@ impl ReadSection<'_> {
             Some((chunk, Chunk::Edges { src, dst, columns })) => {
                 if self.loader.origins.are_tracked() {
                     let origin = self.loader.origins.of_split(chunk.split);
-                    self.edges.findings.count_rows(origin, src.len());
+                    let amounts = SeenAmounts::of(self.loader.source.edge_fields(), &columns);
+                    self.edges.findings.count_rows(origin, src.len(), &amounts);
                     origins.resize(origins.len() + src.len(), origin);
                 }
                 let list = |ids| IdList::of_split(self.loader, chunk.split, ids);
@@ -189,20 +190,29 @@ impl ReadSection<'_> {
             Ok(may_go_on && self.read_batch(in_hand + 1)?)
         };
 
-        // A self-loop is dropped, but its vertex exists all the same.
         let mut ends = Borrowed::of(&sources, 2 * rows);
         let mut targets = Borrowed::of(&targets, rows);
-        let mut columns = values.finish();
-        let (looped, looped_origins) = remove_self_loops(&mut ends, &mut targets, &mut origins, &mut columns);
-        if !looped.keys.is_empty() {
-            self.edges.self_loops.fetch_add(looped.keys.len() as u64, Relaxed);
+        let columns = values.finish();
+        let loops = self_loops(&ends, &targets);
+        self.edges.self_loops.fetch_add(loops.len() as u64, Relaxed);
+        let looped_origins = Vec::from_iter(loops.iter().filter_map(|&row| origins.get(row).copied()));
+        self.edges.findings.count_loops(&looped_origins);
+        // Without columns a self-loop is dropped, but its vertex exists all the same.
+        if columns.is_empty() && !loops.is_empty() {
+            let looped = ends.pick(&loops);
+            for &row in loops.iter().rev() {
+                ends.swap_remove(row);
+                targets.swap_remove(row);
+                if !origins.is_empty() {
+                    origins.swap_remove(row);
+                }
+            }
             self.dictionary.encode(loader, (&looped.keys, &looped.strings), 0, &mut meanwhile)?;
-        }
-        if !looped_origins.is_empty() {
-            self.edges.findings.count_loops(&looped_origins);
-            let strings = loader.source.has_text_ids().then(|| looped.strings.into_iter().collect());
-            let ids = IdList { hash_keys: looped.keys, strings };
-            self.edges.keep_loops(looped_origins.into_iter().zip(0..).collect(), &ids)?;
+            if !looped_origins.is_empty() {
+                let strings = loader.source.has_text_ids().then(|| looped.strings.into_iter().collect());
+                let ids = IdList { hash_keys: looped.keys, strings };
+                self.edges.keep_loops(looped_origins.into_iter().zip(0..).collect(), &ids)?;
+            }
         }
         ends.keys.extend(targets.keys);
         ends.strings.extend(targets.strings);
@@ -215,7 +225,6 @@ impl ReadSection<'_> {
 }
 
 /// The hash keys of some ids, and their strings unless they are integers.
-#[derive(Default)]
 struct Borrowed<'a> {
     keys: Vec<i64>,
     strings: Vec<&'a [u8]>,
@@ -231,44 +240,23 @@ impl<'a> Borrowed<'a> {
         all
     }
 
-    fn swap_remove(&mut self, row: usize) -> (i64, Option<&'a [u8]>) {
-        (self.keys.swap_remove(row), (!self.strings.is_empty()).then(|| self.strings.swap_remove(row)))
+    fn pick(&self, rows: &[usize]) -> Self {
+        let keys = rows.iter().map(|&row| self.keys[row]).collect();
+        Self { keys, strings: rows.iter().filter_map(|&row| self.strings.get(row).copied()).collect() }
+    }
+
+    fn swap_remove(&mut self, row: usize) {
+        self.keys.swap_remove(row);
+        if !self.strings.is_empty() {
+            self.strings.swap_remove(row);
+        }
     }
 }
 
-/// Returns the ids of the self-loops, and their origins.
-fn remove_self_loops<'a>(
-    sources: &mut Borrowed<'a>,
-    targets: &mut Borrowed,
-    origins: &mut Vec<u32>,
-    columns: &mut [Column],
-) -> (Borrowed<'a>, Vec<u32>) {
-    // Which row of the columns each edge has.
-    let mut rows = Vec::from_iter(0..columns.first().map_or(0, Column::len) as u32);
-    let mut looped = Borrowed::default();
-    let mut looped_origins = Vec::new();
-    let mut from = 0;
-    while let Some(offset) = sources.keys[from..].iter().zip(&targets.keys[from..]).position(|(a, b)| a == b)
-    {
-        from += offset;
-        if sources.strings.get(from) != targets.strings.get(from) {
-            from += 1;
-            continue;
-        }
-        targets.swap_remove(from);
-        let (key, string) = sources.swap_remove(from);
-        looped.keys.push(key);
-        looped.strings.extend(string);
-        looped_origins.extend((!origins.is_empty()).then(|| origins.swap_remove(from)));
-        if !columns.is_empty() {
-            rows.swap_remove(from);
-        }
-    }
-    if !looped.keys.is_empty() {
-        let rows = rows.into();
-        columns.iter_mut().for_each(|column| *column = column.take_rows(&rows));
-    }
-    (looped, looped_origins)
+/// The rows whose two ends are the same, ascending.
+fn self_loops(sources: &Borrowed, targets: &Borrowed) -> Vec<usize> {
+    let alike = sources.keys.iter().zip(&targets.keys).enumerate().filter(|(_, (a, b))| a == b);
+    alike.map(|(row, _)| row).filter(|&row| sources.strings.get(row) == targets.strings.get(row)).collect()
 }
 
 impl Round for ReadSection<'_> {

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use phantom_bsp::{Frame, Reduce, Result, SpillBuffer};
+use phantom_tables::SeenAmounts;
 use serde::{Deserialize, Serialize};
 
 pub use self::record::OriginRecord;
@@ -31,6 +32,7 @@ impl Reduce for Tallies {
         for (own, other) in self.0.iter_mut().zip(other.0) {
             own.rows += other.rows;
             own.self_loops += other.self_loops;
+            own.amounts.merge(&other.amounts);
             own.extents.widen(other.extents);
         }
     }
@@ -54,8 +56,10 @@ impl Findings {
         }
     }
 
-    pub fn count_rows(&self, origin: u32, rows: usize) {
-        self.tallies.lock()[origin as usize].rows += rows as u64;
+    pub fn count_rows(&self, origin: u32, rows: usize, amounts: &SeenAmounts) {
+        let tally = &mut self.tallies.lock()[origin as usize];
+        tally.rows += rows as u64;
+        tally.amounts.merge(amounts);
     }
 
     pub fn count_loops(&self, origins: &[u32]) {

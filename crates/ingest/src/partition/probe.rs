@@ -169,7 +169,7 @@ impl<'a> Observers<'a> {
         values.look_up(&mut observed);
         let mut shards = Vec::new();
         let mut seen = Vec::new();
-        for [(tail_shard, tail), (head_shard, head)] in observed.edges() {
+        for [(tail_shard, tail), (head_shard, head)] in observed.edges().filter(|[tail, head]| tail != head) {
             let [tail, head] = [tail, head].map(End);
             let is_noted = tail.rank() & (self.noting_one_in - 1) == 0
                 && takes_notes(self.survey, tail)

@@ -213,7 +213,7 @@ impl Sampler {
                     high: (head >> u32::BITS) as u8,
                     weight,
                 };
-                kept += usize::from(draw < draws);
+                kept += usize::from((draw < draws) & (source_id != target_id));
             }
         }
         arcs.truncate(kept);

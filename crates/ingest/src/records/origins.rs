@@ -1,6 +1,6 @@
 //! A load's origins, and those of them that it takes from an earlier snapshot.
 
-use phantom_tables::{Contents, Extents, Origin};
+use phantom_tables::{Contents, Extents, Origin, SeenAmounts};
 use serde::{Deserialize, Serialize};
 
 /// A load's origins. It is the same on all nodes.
@@ -49,6 +49,9 @@ pub struct Tally {
     pub self_loops: u64,
     /// Those of all its rows.
     pub extents: Extents,
+    /// What the rows that were kept show of their amounts.
+    #[serde(default)]
+    pub amounts: SeenAmounts,
     /// Those of its files, if they were hashed.
     #[serde(default)]
     pub contents: Option<Contents>,

@@ -9,8 +9,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use phantom_format::graph::{
-    Edits, MergedRows, Piece, RowIndex, SegmentBlocks, SegmentRows, ShardId, SourceChunk, build_shards,
-    decode_edge_column, decode_keys, decode_starts, encode_plain_edge_column, encode_starts, link_shards,
+    Edits, MergedRows, Piece, RowIndex, SegmentBlocks, SegmentRows, ShardId, SourceChunk, Topology,
+    build_shards, decode_edge_column, decode_keys, decode_starts, encode_plain_edge_column, encode_starts,
+    link_shards,
 };
 use phantom_ingest::{
     Earlier, Error, Inheritance, Load, Numbered, OfferedSegment, OriginRecord, Origins, Pace, Saved, Sink,
@@ -420,10 +421,24 @@ impl Snapshot {
         placed.sort_unstable();
         assert!(all.into_iter().eq(placed), "each vertex is in one shard");
         for (shard, (keys, topology)) in self.shards().zip(link_shards(self.placement(), edges)) {
-            assert!(self.pieces[&(shard, Piece::TOPOLOGY)] == topology.bytes(), "shard {shard} differs");
             let summary = self.summary.shards[shard.index()];
+            let stored = Topology::decode(self.pieces[&(shard, Piece::TOPOLOGY)].clone()).unwrap();
+            let loops = stored.omitted_loops().len() as u64;
+            // Only the links of rows may be self-loops, and those are then packed among the others.
+            let links = |topology: &Topology| {
+                let mut links = Vec::new();
+                for other in self.shards() {
+                    topology.links(other, |here, there, way| links.push((other, here, there, way)));
+                }
+                links
+            };
+            let is_same = match loops {
+                0 => stored.bytes() == topology.bytes(),
+                _ => summary.row_pieces > 0 && links(&stored) == links(&topology),
+            };
+            assert!(is_same, "shard {shard} differs");
             assert_eq!(
-                summary.links,
+                summary.links - loops,
                 self.shards().map(|other| topology.link_count(other) as u64).sum::<u64>()
             );
             let sizes = (0..summary.pieces).map(|piece| self.pieces[&(shard, Piece(piece))].len() as u64);

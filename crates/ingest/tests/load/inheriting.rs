@@ -69,11 +69,12 @@ fn assert_has(snapshot: &Snapshot, input: &Input, mut rows: Vec<Row>) {
     let mut row_ends = vec![0; ids.len()];
     for shard in snapshot.shards() {
         let piece = |piece| &snapshot.pieces[&(shard, piece)];
-        let topology = Topology::decode(piece(Piece::TOPOLOGY).clone()).unwrap();
+        let topology = Topology::decode_with_loops(piece(Piece::TOPOLOGY).clone()).unwrap();
         let links = snapshot.shards().map(|other| topology.link_count(other) as u64).sum::<u64>();
         assert_eq!(snapshot.summary.shards[shard.index()].links, links);
         for other in snapshot.shards() {
-            let theirs = Topology::decode(snapshot.pieces[&(other, Piece::TOPOLOGY)].clone()).unwrap();
+            let theirs =
+                Topology::decode_with_loops(snapshot.pieces[&(other, Piece::TOPOLOGY)].clone()).unwrap();
             let [mut here, mut there] = [Vec::new(), Vec::new()];
             topology.links(other, |near, far, way| here.push((near, far, way)));
             theirs.links(shard, |near, far, way| there.push((far, near, way.reversed())));
@@ -104,10 +105,12 @@ fn assert_has(snapshot: &Snapshot, input: &Input, mut rows: Vec<Row>) {
             }
         }
     }
-    let self_loops = rows.extract_if(.., |row| row.0 == row.1).count();
-    let edges = BTreeSet::from_iter(rows.iter().map(|&(source, target, _)| (source, target, 0)));
+    let self_loops = rows.iter().filter(|row| row.0 == row.1).count();
+    let edges = BTreeSet::from_iter(
+        rows.iter().filter(|row| row.0 != row.1).map(|&(source, target, _)| (source, target, 0)),
+    );
     let summary = &snapshot.summary;
-    let counts = [edges.len(), rows.len() - edges.len(), self_loops].map(|count| count as u64);
+    let counts = [edges.len(), rows.len() - edges.len() - self_loops, self_loops].map(|count| count as u64);
     assert_eq!([summary.edges, summary.repeated_edges, summary.self_loops], counts);
     assert!(summary.shards.iter().map(|shard| shard.row_ends).eq(row_ends));
     stored.sort_unstable();

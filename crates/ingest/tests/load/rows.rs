@@ -40,7 +40,8 @@ fn stored_rows(snapshot: &Snapshot, leaving: bool) -> Vec<Row> {
     let keys = snapshot.placement();
     let mut rows = Vec::new();
     for shard in snapshot.shards() {
-        let topology = Topology::decode(snapshot.pieces[&(shard, Piece::TOPOLOGY)].clone()).unwrap();
+        let topology =
+            Topology::decode_with_loops(snapshot.pieces[&(shard, Piece::TOPOLOGY)].clone()).unwrap();
         for other in snapshot.shards() {
             let mut edges = Vec::new();
             topology.edges(other, |here, there, leaves| {
@@ -78,9 +79,8 @@ fn stored_rows(snapshot: &Snapshot, leaving: bool) -> Vec<Row> {
 
 pub fn assert_has(snapshot: &Snapshot, rows: &[Row]) {
     snapshot.assert_is(&[], &Vec::from_iter(rows.iter().map(|&(source, target, _)| (source, target))));
-    let kept = Vec::from_iter(rows.iter().copied().filter(|(source, target, _)| source != target));
-    assert!(kept.len() < rows.len(), "some are self-loops");
-    assert!(stored_rows(snapshot, true) == kept && stored_rows(snapshot, false) == kept);
+    assert!(snapshot.summary.self_loops > 0);
+    assert!(stored_rows(snapshot, true) == rows && stored_rows(snapshot, false) == rows);
     for (shard, summary) in snapshot.shards().zip(&snapshot.summary.shards) {
         let pieces = (0..summary.row_pieces).map(|number| Piece(Piece::ROW_INDEX.0 + number));
         let bytes: usize = pieces.map(|piece| snapshot.pieces[&(shard, piece)].len()).sum();

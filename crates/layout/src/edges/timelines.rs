@@ -40,6 +40,7 @@ impl BlockRows {
 
 /// The rows at the vertices of one shard. A row within the shard is there twice.
 pub struct Timelines {
+    shard: ShardId,
     /// They are a power of two.
     bands: Vec<Band>,
     /// The position among the edge columns of the one that orders the rows.
@@ -121,7 +122,7 @@ impl Timelines {
                 band.columns.push(Narrow::of(&column.take_rows(&rows.clone().into())));
             });
         }
-        Ok(Self { bands: sorted.into_iter().map(|(band, _)| band).collect(), time })
+        Ok(Self { shard: topology.shard(), bands: sorted.into_iter().map(|(band, _)| band).collect(), time })
     }
 
     /// Its size in bytes.
@@ -129,6 +130,12 @@ impl Timelines {
         let columns = self.bands.iter().flat_map(|band| band.columns.iter().chain([&band.far]));
         let starts = self.bands.iter().map(|band| size_of_val(&*band.starts));
         columns.map(Narrow::memory).chain(starts).sum()
+    }
+
+    /// The address of the vertex at an index, which is the far end of its self-loops. It has those on both sides.
+    #[inline]
+    pub fn address(&self, index: u32) -> Address {
+        Address(u64::from(index) << 32 | u64::from(self.shard.0))
     }
 
     /// Its bands.

@@ -161,12 +161,17 @@ impl Stored<'_> {
 
     /// For each row of a span, the position of its edge among the span's.
     pub fn edge_positions(&self, span: &Span) -> Vec<u32> {
-        let starts = self.starts.words();
-        let mut started = 0;
-        let position = move |row: usize| {
-            started += (starts[row / 64] >> (row % 64)) as u32 & 1;
-            started - 1
-        };
-        span.rows.clone().map(position).collect()
+        edge_positions(&self.starts, span)
     }
+}
+
+/// [The same](Stored::edge_positions), given a chunk's `starts`.
+pub fn edge_positions(starts: &Bitmap, span: &Span) -> Vec<u32> {
+    let starts = starts.words();
+    let mut started = 0;
+    let position = move |row: usize| {
+        started += (starts[row / 64] >> (row % 64)) as u32 & 1;
+        started - 1
+    };
+    span.rows.clone().map(position).collect()
 }

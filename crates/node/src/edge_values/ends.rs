@@ -16,23 +16,19 @@ use crate::shuffle::shuffle;
 
 pub struct Ends<'a> {
     reader: &'a RowReader<'a>,
-    order: &'a EdgeOrder,
+    order: Arc<EdgeOrder>,
     /// By local shard.
     ids: Vec<Arc<Column>>,
 }
 
 impl<'a> Ends<'a> {
-    pub async fn if_named(
-        reader: &'a RowReader<'a>,
-        order: &'a EdgeOrder,
-        names: &BTreeSet<&str>,
-    ) -> Result<Option<Self>, Fault> {
+    pub async fn if_named(reader: &'a RowReader<'a>, names: &BTreeSet<&str>) -> Result<Option<Self>, Fault> {
         if !names.contains("src") && !names.contains("dst") {
             return Ok(None);
         }
         let shards = Vec::from_iter(reader.routes.iter().map(|route| reader.columns(route)));
         let ids = try_join_all(Vec::from_iter(shards.iter().map(|shard| shard.ids()))).await?;
-        Ok(Some(Self { reader, order, ids }))
+        Ok(Some(Self { reader, order: reader.row_order().await?, ids }))
     }
 
     /// Gives some chunks their ends, in two rounds.
@@ -41,7 +37,7 @@ impl<'a> Ends<'a> {
         let workers = &self.reader.node.workers;
         // By chunk and span, the edges and then the ids at their far ends.
         let spans = workers.map(&*wave, |Stored { chunk, .. }| {
-            Vec::from_iter(chunk.spans.iter().map(|span| (chunk.edges(span, self.order), OnceLock::new())))
+            Vec::from_iter(chunk.spans.iter().map(|span| (chunk.edges(span, &self.order), OnceLock::new())))
         });
 
         let questions = Mutex::new(Vec::new());

@@ -5,7 +5,7 @@
 //! shard is on a peer go to that peer too. So they cross the network once, before the first superstep, unless it has `copies` of the rows.
 //!
 //! `chunks` lists and reads what is stored, `ends` finds `src` and `dst` for the jobs that name them, `wave` folds and sends, `scan` takes all the
-//! waves, and `failures` says why a job has no values. If few edges pass, `thinning` has the others left out.
+//! waves, and `failures` says why a job has no values. The rows of self-`loops` give none. If few edges pass, `thinning` has the others left out.
 //!
 //! Several jobs' weights would take a word each for every edge. So they have a scan each, and keep only what they do not have in common.
 
@@ -13,6 +13,7 @@ pub mod chunks;
 mod copies;
 mod ends;
 mod failures;
+mod loops;
 mod scan;
 mod thinning;
 mod wave;
@@ -20,12 +21,13 @@ mod wave;
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use phantom_algorithms::Thinning;
 use phantom_bsp::{Greatest, Rounds};
 use phantom_filter::RowQuery;
-use phantom_format::graph::{Piece, Topology};
+use phantom_format::graph::{Malformed, Piece, Topology};
 use phantom_format::jobs::Wanted;
 use phantom_layout::{Beside, CommonWeights, EdgeOrder, EdgeValues, KeptEdges};
 use phantom_protocol::Fault;
@@ -57,7 +59,24 @@ impl RowReader<'_> {
 
     /// Numbers the edges of this node's shards. Call it from a driver.
     pub async fn edge_order(&self) -> Result<Arc<EdgeOrder>, Fault> {
-        let key = Key::EdgeOrder(self.layout_digest());
+        self.order(Key::EdgeOrder(self.layout_digest()), Topology::decode).await
+    }
+
+    /// The same with the self-loops, which have stored rows but are in no layout.
+    pub async fn row_order(&self) -> Result<Arc<EdgeOrder>, Fault> {
+        let order = self.edge_order().await?;
+        if order.topologies().iter().all(|it| it.omitted_loops().is_empty()) {
+            return Ok(order);
+        }
+        drop(order);
+        self.order(Key::RowOrder(self.layout_digest()), Topology::decode_with_loops).await
+    }
+
+    async fn order(
+        &self,
+        key: Key,
+        decode: fn(Bytes) -> Result<Topology, Malformed>,
+    ) -> Result<Arc<EdgeOrder>, Fault> {
         if let Some(order) = self.node.cache.get(self.graph.snapshot.id, key.clone()).filter(|_| self.sharing)
         {
             return Ok(order);
@@ -65,7 +84,7 @@ impl RowReader<'_> {
         let read = async |route| self.columns(route).piece(Piece::TOPOLOGY).await;
         let stored = try_join_all(self.routes.iter().map(read)).await?;
         let workers = &self.node.workers;
-        let topologies = workers.map(stored, Topology::decode).into_iter().collect::<Result<_, _>>()?;
+        let topologies = workers.map(stored, decode).into_iter().collect::<Result<_, _>>()?;
         let order = EdgeOrder::new(&self.graph.layout.numbering, topologies, workers).ok_or_else(|| {
             Fault::NoRoom(
                 "a job that reads edge columns needs fewer than 2^32 edges on each node; add nodes".into(),

@@ -53,7 +53,7 @@ impl Scan<'_> {
         let Self { reader, order, requests, .. } = *self;
         let asked = queries.iter().zip(sinks).map(|(&(query, bound), sink)| Asked { query, bound, sink });
         let waves = Waves::new(reader, order, requests, asked.collect(), &self.copies);
-        let ends = Ends::if_named(reader, order, &waves.columns()).await?;
+        let ends = Ends::if_named(reader, &waves.columns()).await?;
         for wave in 0..self.waves as usize {
             let chunks =
                 Vec::from_iter(self.chunks.chunks(reader.chunks_a_wave()).nth(wave).unwrap_or_default());

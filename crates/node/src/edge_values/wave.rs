@@ -14,9 +14,10 @@ use phantom_layout::{BlockEdge, EdgeOrder, Filling, Folded};
 use phantom_protocol::Fault;
 use serde::{Deserialize, Serialize};
 
-use super::chunks::Stored;
+use super::chunks::{Chunk, Stored, edge_positions};
 use super::copies::Copies;
 use super::failures::Failure;
+use super::loops::WithoutLoops;
 use crate::row_reader::RowReader;
 use crate::shuffle::shuffle;
 
@@ -120,12 +121,18 @@ impl<'a, 's> Waves<'a, 's> {
     pub async fn run(&self, rounds: &mut Rounds<()>, wave: &[Stored<'_>]) -> Result<(), Fault> {
         let damage = OnceLock::new();
         let send = |stored: &Stored, outbox: &Outbox| {
-            let Ok(columns) = stored.decode(self.reader).map_err(|error| damage.set(error)) else {
+            let decoded =
+                stored.decode(self.reader).and_then(|it| Ok((it, WithoutLoops::of(stored, self.order)?)));
+            let Ok((columns, simple)) = decoded.map_err(|error| damage.set(error)) else {
                 return Ok(());
             };
+            let edges = simple.as_ref().map_or((stored.chunk, &stored.starts), |it| (&it.chunk, &it.starts));
             for (number, asked) in self.asked.iter().enumerate() {
                 match asked.bound.evaluate(stored.chunk.rows(), |name| &columns[name]) {
-                    Ok(answers) => self.deliver(stored, number, &answers, outbox)?,
+                    Ok(mut answers) => {
+                        simple.iter().for_each(|it| it.hide(&mut answers));
+                        self.deliver(edges, number, &answers, outbox)?;
+                    }
                     Err(reason) => {
                         let failed = Vec::from_iter(self.open_requests(asked));
                         self.failures
@@ -160,12 +167,11 @@ impl<'a, 's> Waves<'a, 's> {
 
     fn deliver(
         &self,
-        stored: &Stored,
+        (chunk, starts): (&Chunk, &Bitmap),
         number: usize,
         answers: &RowAnswers,
         outbox: &Outbox,
     ) -> Result<(), Error> {
-        let Stored { chunk, starts, .. } = stored;
         let peers = &self.reader.graph.peers;
         let asked = &self.asked[number];
         for span in &chunk.spans {
@@ -197,7 +203,7 @@ impl<'a, 's> Waves<'a, 's> {
         }
         for (flaw, rows) in &answers.flawed {
             self.open_requests(asked)
-                .try_for_each(|request| self.accuse(stored, request, *flaw, rows, outbox))?;
+                .try_for_each(|request| self.accuse((chunk, starts), request, *flaw, rows, outbox))?;
         }
         Ok(())
     }
@@ -205,19 +211,17 @@ impl<'a, 's> Waves<'a, 's> {
     /// Leaves it to the node of each row's other end to say whether that is in the job's graph too.
     fn accuse(
         &self,
-        stored: &Stored,
+        (chunk, starts): (&Chunk, &Bitmap),
         request: usize,
         flaw: Flaw,
         rows: &Bitmap,
         outbox: &Outbox,
     ) -> Result<(), Error> {
-        let chunk = stored.chunk;
         let in_graph = &self.requests[request].in_graph[chunk.local_shard];
         let is_needed = |edge: &BlockEdge| self.requests[request].is_needed_at(chunk.local_shard, edge.here);
         for span in chunk.spans.iter().filter(|span| span.rows.clone().any(|row| rows.get(row))) {
             let edges = chunk.edges(span, self.order);
-            let flawed = stored
-                .edge_positions(span)
+            let flawed = edge_positions(starts, span)
                 .into_iter()
                 .zip(span.rows.clone())
                 .filter(|&(_, row)| rows.get(row));

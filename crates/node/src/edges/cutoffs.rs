@@ -87,10 +87,12 @@ impl<'a> Candidates<'a> {
     /// The named ends of an edge that pick from the side which it is on.
     fn pickers(&self, edge: &Edge) -> impl Iterator<Item = (u32, u32)> {
         let ends = [(edge.here, !edge.leaves_here), (edge.there, edge.leaves_here)];
-        self.named.into_iter().zip(ends).filter_map(|((shard, named), (index, arrives))| {
+        let is_loop = self.named[0].0 == self.named[1].0 && edge.here == edge.there;
+        let pickers = self.named.into_iter().zip(ends).filter_map(|((shard, named), (index, arrives))| {
             (self.sides[usize::from(arrives)] && named.binary_search(&index).is_ok())
                 .then_some((shard, index))
-        })
+        });
+        pickers.take(if is_loop { 1 } else { 2 })
     }
 
     #[inline]

@@ -17,7 +17,6 @@ use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
 use super::latest;
-use super::order::comparison;
 use super::scan::refusal;
 use super::wanted::Places;
 use crate::allowance::Allowance;
@@ -135,7 +134,7 @@ fn latest_rows(
     wanted: u64,
     sent: u64,
 ) -> Option<Vec<u32>> {
-    let compare = comparison(query, columns);
+    let compare = query.order().comparison(columns);
     let mut rows = Vec::from_iter(0..found_at.len() as u32);
     rows.sort_by(&compare);
     let mut counts = BTreeMap::<Address, (u64, u64)>::new();

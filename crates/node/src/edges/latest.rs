@@ -70,7 +70,11 @@ pub fn pick(
             }
             let time_at = |position: u32| time_in(times.as_ref(), (position - start) as usize);
             let cutoff = picked.cutoff().map(|&(time, ..)| time).filter(|_| !tests_all);
-            let later = Vec::from_iter(positions.into_iter().filter(|&it| Some(time_at(it)) > cutoff));
+            let mut later = Vec::from_iter(positions.into_iter().filter(|&it| Some(time_at(it)) > cutoff));
+            if side == 1 && latest.sides[0] {
+                // A self-loop has been offered as it left.
+                later.retain(|&it| band.far_end(it) != timelines.address(index));
+            }
             for row in sieve.test(band, &later)?.passing.iter() {
                 picked.offer((time_at(later[row]), later[row], side));
             }

@@ -9,7 +9,6 @@
 mod cutoffs;
 mod few;
 mod latest;
-mod order;
 mod scan;
 mod wanted;
 
@@ -27,7 +26,6 @@ use phantom_transport::{Request, Server};
 use serde::{Deserialize, Serialize};
 
 use self::cutoffs::{Cutoffs, Recency};
-use self::order::in_order;
 use self::scan::{Page, Scan};
 use self::wanted::Places;
 use crate::allowance::Allowance;
@@ -203,7 +201,7 @@ async fn read_page(node: &Context, request: &PickEdges, places: &Places) -> Resu
         && let Some(columns) = few::pick(node, query, places, page_rows as usize).await?
     {
         let rows = columns[0].len() as u64;
-        return Ok((rows, if rows > *limit { Vec::new() } else { encode(&in_order(query, &columns)) }));
+        return Ok((rows, if rows > *limit { Vec::new() } else { encode(&query.order().sort(&columns)) }));
     }
     let cutoffs = find_cutoffs(node, query, places).await?;
     let counts =
@@ -230,7 +228,7 @@ async fn read_page(node: &Context, request: &PickEdges, places: &Places) -> Resu
     let count = scan::rows_within(&columns, MAX_ROWS_BYTES);
     let columns = Vec::from_iter(columns.iter().map(|column| column.slice(0, count)));
     { Allowance::OF_PICKED_ROWS }.spend(columns.iter().map(Column::memory).sum())?;
-    Ok((rows, encode(&if count as u64 == rows { in_order(query, &columns) } else { columns })))
+    Ok((rows, encode(&if count as u64 == rows { query.order().sort(&columns) } else { columns })))
 }
 
 fn encode(columns: &[Column]) -> Vec<Bytes> {

@@ -105,7 +105,7 @@ impl<'a> Scan<'a> {
     }
 
     async fn visit_blocks(&mut self) -> Result<(), Fault> {
-        let topology = Topology::decode(self.shard.piece(Piece::TOPOLOGY).await?)?;
+        let topology = Topology::decode_with_loops(self.shard.piece(Piece::TOPOLOGY).await?)?;
         let mut is_named = vec![false; topology.vertices() as usize];
         self.places[&topology.shard().0].iter().for_each(|&index| is_named[index as usize] = true);
         for other in (0..topology.shards()).map(ShardId) {

@@ -3,6 +3,7 @@
 //! A *bin* has those of some vertices of one shard, or of some neighbouring links. Most bins are one *page*. A larger one is cut by a
 //! sample of its entries: between two vertices where that is near enough, and within a hub by time.
 
+use std::borrow::Cow;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
@@ -117,38 +118,49 @@ impl<'a> Bins<'a> {
         let homes = self.homes_of(batch, selected);
         // Each of the `rows` has a key, and is in one of so many bins. The rows that no side wants are in one more.
         let frames = |side: &Side,
-                      keys: &Vec<i64>,
+                      [keys, homes]: [&Vec<i64>; 2],
                       bins: &[u32],
                       count: usize,
                       file: &mut dyn FnMut(usize, usize, Frame) -> _| {
             let by_bin = Buckets::new(count + 1, bins, 0u32..);
             (0..count).filter(|&bin| !by_bin.get(bin).is_empty()).try_for_each(|bin| {
                 let columns =
-                    [keys, &times, &homes].into_iter().chain(side.words.iter().map(|&word| &words[word]));
+                    [keys, &times, homes].into_iter().chain(side.words.iter().map(|&word| &words[word]));
                 file(bin, by_bin.get(bin).len(), entries::put(Frame::default(), columns, by_bin.get(bin)))
             })
         };
         let Ends { indices, ways, links, spans } = batch.ends;
         let [of_vertices, of_links] = &self.sides;
+        let holder = self.sweeper.chunks[batch.chunk].holder;
+        let rank = self.sweeper.reader.graph.peers.rank;
 
         if of_links[0].is_used() {
             let keys = Vec::from_iter(links.iter().map(|&link| i64::from(link)));
             let (least, most) = links.iter().fold((u32::MAX, 0), |(a, b), &link| (a.min(link), b.max(link)));
             let first = least >> self.link_bits;
             let count = (most >> self.link_bits) + 1 - first;
+            let within_shard =
+                spans.iter().filter(|(other, _)| *other == holder).flat_map(|(_, rows)| rows.clone());
+            let loops = Vec::from_iter(within_shard.filter(|&row| indices[0][row] == indices[1][row]));
             for (number, side) in of_links.iter().enumerate() {
+                let bin_of = |link: u32| (link >> self.link_bits) - first;
                 let bin = |(&link, &way): (&u32, &u8)| {
-                    if usize::from(way) == number { (link >> self.link_bits) - first } else { count }
+                    if usize::from(way) == number { bin_of(link) } else { count }
                 };
-                let bins = Vec::from_iter(links.iter().zip(ways).map(bin));
+                let mut bins = Vec::from_iter(links.iter().zip(ways).map(bin));
+                let mut homes = Cow::Borrowed(&homes);
+                // A self-loop is its own reverse, so it is also a fact on the other side.
+                for &row in loops.iter().filter(|&&row| usize::from(ways[row]) != number) {
+                    bins[row] = bin_of(links[row]);
+                    homes.to_mut()[row] = Home::new(rank, batch.chunk, batch.rows[row], false).0;
+                }
                 let first = self.first_of_links() + first as usize;
-                frames(side, &keys, &bins, count as usize, &mut |bin, size, frame| {
+                frames(side, [&keys, &homes], &bins, count as usize, &mut |bin, size, frame| {
                     self.file(first + bin, number, size, &frame)
                 })?;
             }
         }
 
-        let holder = self.sweeper.chunks[batch.chunk].holder;
         let shards = Vec::from_iter([holder].into_iter().chain(spans.iter().map(|&(other, _)| other)));
         let count = shards.len() << self.vertex_bits;
         let mut messages = BTreeMap::<usize, Frame>::new();
@@ -165,7 +177,7 @@ impl<'a> Bins<'a> {
                     bins.push(if side.has_facts || Home(homes[row]).is_probe() { bin } else { count as u32 });
                 }
             }
-            frames(side, &keys, &bins, count, &mut |bin, size, frame| {
+            frames(side, [&keys, &homes], &bins, count, &mut |bin, size, frame| {
                 let shard = shards[bin >> self.vertex_bits];
                 let message = messages.entry(self.sweeper.rank_of(shard)).or_default();
                 *message = std::mem::take(message)

@@ -82,7 +82,7 @@ fn take(column: &Column, rows: Vec<u32>) -> Column {
 
 impl<'a> Sweeper<'a> {
     pub async fn new(reader: &'a RowReader<'a>, vertices: Vertices, asked: &Asked<'a>) -> Result<Self, Halt> {
-        let order = reader.edge_order().await?;
+        let order = reader.row_order().await?;
         Ok(Self {
             reader,
             chunks: chunks::list(reader, &order).await?,

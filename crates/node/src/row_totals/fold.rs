@@ -145,6 +145,7 @@ impl<'a> Folder<'a> {
         let outermost = [0, sources.len() - 1].map(|edge| positions.map(|it| it[edge]));
         let mut latest = BTreeMap::from_iter(self.roles.iter().map(|&(_, unit, _)| (unit, None)));
         let edges = stored.edge_positions(span);
+        let is_within_shard = sides[HERE].shard == sides[THERE].shard;
 
         for (first, edges) in span.rows.clone().step_by(ROWS_AT_ONCE).zip(edges.chunks(ROWS_AT_ONCE)) {
             let rows = Rows { positions, sources: &sources, edges };
@@ -160,6 +161,10 @@ impl<'a> Folder<'a> {
             for (&unit, latest) in &mut latest {
                 let is_new = |row: usize| {
                     let pair = rows.pair(row, unit);
+                    // No vertex is its own neighbour.
+                    if is_within_shard && pair.0[HERE] == pair.0[THERE] {
+                        return false;
+                    }
                     let is_first_here = latest.replace(pair) != Some(pair);
                     match (pair.0 == outermost[0] || pair.0 == outermost[1]) && is_first_here {
                         true => self.counted.lock().insert((sides.map(|it| it.shard), unit, pair)),

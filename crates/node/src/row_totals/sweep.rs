@@ -73,7 +73,7 @@ impl<'a> Sweep<'a> {
             let ends = Ends::new(ShardId(route.shard), in_graph[at].clone(), records, measures);
             shards.insert(route.shard, Ends { sources: sources.map(|it| it[at].clone()), ..ends });
         }
-        let order = reader.edge_order().await?;
+        let order = reader.row_order().await?;
         let chunks = chunks::list(reader, &order).await?;
         Ok(Ok(Self { reader, folder: Folder::new(measures, parts), order, chunks, shards }))
     }

@@ -169,6 +169,6 @@ impl Shards {
     async fn topology(&self, shard: u32, directory: &Directory) -> Result<Topology, Fault> {
         let route = &directory[shard as usize];
         let columns = ShardColumns { node: &self.node, snapshot: &self.snapshot, route, sharing: true };
-        Ok(Topology::decode(columns.piece(Piece::TOPOLOGY).await?)?)
+        Ok(Topology::decode_with_loops(columns.piece(Piece::TOPOLOGY).await?)?)
     }
 }

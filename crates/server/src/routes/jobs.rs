@@ -232,7 +232,7 @@ pub async fn trace(
         };
         match advance().await? {
             Trace::Searching { batch, .. } if !wait.duration().is_zero() => {
-                server.service.wait_for_batch(batch, None, 1, wait.duration()).await?;
+                server.service.wait_for_batch(batch, None, usize::MAX, wait.duration()).await?;
                 advance().await
             }
             trace => Ok(trace),

@@ -1,9 +1,11 @@
 //! Traces a path or a ring of a result, and finds the stored rows of each step.
 //!
-//! A path's steps are in the result, and `ring` searches for a cycle's. The nodes then pick each step's rows. Every call
+//! A path's steps are in the result, but for one that must be found `within_depth`, and `ring` searches for a cycle's. The nodes then pick each step's rows. Every call
 //! is made in the caller's name, so a trace shows nothing that they could not have asked for themselves.
 
 mod ring;
+mod search;
+mod within_depth;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use phantom_api::{
@@ -14,7 +16,7 @@ use phantom_format::columns::time::{CALENDAR, DAY, format_date, format_timestamp
 use phantom_format::jobs::restore_integers;
 use serde_json::Value;
 
-use ring::Search;
+use search::Search;
 
 /// How many steps' rows the nodes pick at once.
 const STEPS_AT_ONCE: usize = 4;
@@ -32,8 +34,8 @@ pub(crate) struct Tracer<'a> {
 struct Hop {
     from: Value,
     to: Value,
-    /// What the time of its rows must be, as the end of a comparison in SQL.
-    time: Option<String>,
+    /// The time of its rows, and the same as the end of a comparison in SQL.
+    time: Option<(i64, String)>,
 }
 
 impl Hop {
@@ -41,18 +43,25 @@ impl Hop {
     fn reaching(rows: &Rows, from: &str, row: usize) -> Option<Self> {
         let time = rows.columns.iter().find(|it| it.name == "time").and_then(|times| {
             let time = times.values.get(row)?.as_i64()?;
-            Some(match times.kind.as_str() {
+            let comparison = match times.kind.as_str() {
                 "date" => equal_to("DATE", time, &format_date(time)),
                 "timestamp" => equal_to("TIMESTAMP", time.div_euclid(DAY), &format_timestamp(time)),
                 _ => format!("= {time}"),
-            })
+            };
+            Some((time, comparison))
         });
         let from = cell(rows, from, row).filter(|id| !id.is_null())?.clone();
         Some(Self { from, to: cell(rows, "id", row)?.clone(), time })
     }
 
     fn without_rows(self) -> TraceStep {
-        TraceStep { from: self.from, to: self.to, columns: Vec::new(), has_more: false }
+        TraceStep {
+            from: self.from,
+            to: self.to,
+            time: self.time.map(|(time, _)| time),
+            columns: Vec::new(),
+            has_more: false,
+        }
     }
 }
 
@@ -75,10 +84,16 @@ impl<'a> Tracer<'a> {
 
     /// Goes as far as it can without waiting for a search.
     pub async fn trace(&self, TraceRequest { key, to }: TraceRequest) -> Result<Trace> {
-        if self.job.algorithm != "cycles" {
-            return self.path(to).await;
-        }
-        Ok(match self.ring(&to, key).await? {
+        let search = if self.job.algorithm == "cycles" {
+            self.ring(&to, key).await?
+        } else {
+            let hops = self.follow_parents(to.clone()).await?;
+            if self.job.allows_path(hops.len()) {
+                return self.path(hops).await;
+            }
+            self.path_within_depth(to, key).await?
+        };
+        Ok(match search {
             Search::Open(batch, waiting) => Trace::Searching { batch, waiting },
             Search::Found(hops) => {
                 Trace::Done { steps: self.steps(hops).await?, is_cut: false, no_rows: None }
@@ -86,17 +101,24 @@ impl<'a> Tracer<'a> {
         })
     }
 
-    async fn path(&self, to: Value) -> Result<Trace> {
+    /// Enough of the last steps to show the path, and to tell whether it keeps to the job's depth.
+    async fn follow_parents(&self, to: Value) -> Result<Vec<Hop>> {
+        let depth = self.spec["max_depth"].as_u64().filter(|_| self.job.algorithm == "temporal_reach");
+        let most = MAX_TRACE_STEPS.max(depth.unwrap_or(0) as usize);
         let mut earlier = Vec::new();
         let mut rest = Some(to);
         // Nodes that are slow to answer give only the end of even a short path.
-        while let Some(to) = rest.take_if(|_| earlier.len() <= MAX_TRACE_STEPS) {
+        while let Some(to) = rest.take_if(|_| earlier.len() <= most) {
             let request = RowsRequest { path_to: Some(to), ..self.rows_request() };
             let rows = self.service.rows(self.job.id, request).await?;
             let numbers = 0..rows.columns[0].values.len();
             earlier.splice(..0, numbers.filter_map(|row| Hop::reaching(&rows, "parent", row)));
             rest = rows.rest_of_path;
         }
+        Ok(earlier)
+    }
+
+    async fn path(&self, mut earlier: Vec<Hop>) -> Result<Trace> {
         let hops = earlier.split_off(earlier.len().saturating_sub(MAX_TRACE_STEPS));
         let is_cut = !earlier.is_empty();
         match self.steps(hops.clone()).await {
@@ -122,7 +144,7 @@ impl<'a> Tracer<'a> {
             _ => vec![format!("src = {}", literal(&from))],
         };
         conditions.extend(self.spec["edge_where"].as_str().map(enclosed));
-        if let Some((column, time)) = self.spec["time"].as_str().zip(time) {
+        if let Some((column, (_, time))) = self.spec["time"].as_str().zip(time.as_ref()) {
             let is_unquoted = graph.edge_columns.iter().any(|it| it.name == column);
             let column =
                 if is_unquoted { format!("\"{}\"", column.replace('"', "\"\"")) } else { enclosed(column) };
@@ -142,7 +164,7 @@ impl<'a> Tracer<'a> {
             column.values.truncate(MAX_STEP_ROWS);
             column.values.shrink_to_fit();
         }
-        Ok(TraceStep { from, to, columns: rows.columns, has_more })
+        Ok(TraceStep { from, to, time: time.map(|(time, _)| time), columns: rows.columns, has_more })
     }
 
     /// The snapshot that the job ran on, and no later one of its name.

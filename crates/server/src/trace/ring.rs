@@ -3,19 +3,11 @@
 //! The job has kept only each cycle's length. So the cluster searches again from the one source, in a job of the caller's
 //! that is then removed. For a member, that source is its `origin`, and the cycle must pass the member.
 
-use std::time::Duration;
-
-use phantom_api::{BatchId, ErrorKind, JobId, JobState, Result, Rows, RowsRequest, Submission};
+use phantom_api::{ErrorKind, JobId, Result, Rows, RowsRequest};
 use serde_json::{Value, json};
 
+use super::search::Search;
 use super::{Hop, Tracer, cell, enclosed, literal};
-
-/// How far the search has come.
-pub(super) enum Search {
-    /// With its batch, and the reason that it waits, if it does.
-    Open(BatchId, Option<String>),
-    Found(Vec<Hop>),
-}
 
 impl Tracer<'_> {
     /// Starts the search with this `key` for the cycle that gave a vertex its row, or follows it.
@@ -42,35 +34,11 @@ impl Tracer<'_> {
                 .ok_or_else(none);
         }
         let source = origin.unwrap_or(vertex);
-        let graph = self.snapshot().await?;
-        let submission = Submission {
-            key,
-            loaded_by: Some(graph.loaded_by()),
-            graph: graph.name,
-            loaded_within: None,
-            jobs: vec![self.search_from(source, vertex, may_be_no_source).await?.ok_or_else(none)?],
-            checkpoint_every: None,
-            no_sharing: false,
-            repeat_only: false,
-            groups: None,
-            user: self.user.map(str::to_owned),
+        let job = self.search_from(source, vertex, may_be_no_source).ok_or_else(none)?;
+        let read = |jobs: Vec<JobId>| async move {
+            in_order(&self.steps_of(jobs[0]).await?, source).ok_or_else(none)
         };
-        let mut batch = self.service.submit(submission).await?;
-        let search = batch.jobs.pop().ok_or_else(none)?;
-        let steps = match search.state {
-            JobState::Queued | JobState::Running => return Ok(Search::Open(batch.id, search.waiting)),
-            JobState::Done => self.steps_of(search.id).await,
-            state => {
-                let reason = search.error.unwrap_or_else(|| state.to_string());
-                Err(ErrorKind::Refused
-                    .because(format!("the search for the cycle has not ended well: {reason}")))
-            }
-        };
-        // The request will be repeated after a passing failure, and need not search again.
-        if !steps.as_ref().is_err_and(|error| error.kind.is_passing()) {
-            self.service.remove_job(search.id).await?;
-        }
-        in_order(&steps?, source).map(Search::Found).ok_or_else(none)
+        self.search(key, vec![job], read).await
     }
 
     /// All the rows of a job with `paths`.
@@ -93,15 +61,10 @@ impl Tracer<'_> {
     }
 
     /// The job that finds the steps from a source through a vertex, unless the one is known to be none of this job's sources.
-    async fn search_from(
-        &self,
-        source: &Value,
-        vertex: &Value,
-        may_be_no_source: bool,
-    ) -> Result<Option<Value>> {
+    fn search_from(&self, source: &Value, vertex: &Value, may_be_no_source: bool) -> Option<Value> {
         let mut spec = self.spec.clone();
         if may_be_no_source && spec["sources"].as_array().is_some_and(|sources| !sources.contains(source)) {
-            return Ok(None);
+            return None;
         }
         match spec["sources_where"].take().as_str().filter(|_| may_be_no_source) {
             Some(filter) => {
@@ -110,21 +73,10 @@ impl Tracer<'_> {
             None => spec["sources"] = json!([source, vertex]),
         }
         spec["via"] = (source != vertex).into();
-        if spec["where"].is_null() && spec["sources_where"].is_null() {
-            spec["uses"].take();
-        }
-        if let Some(uses) = spec["uses"].as_object_mut() {
-            let batch = self.service.batch(self.job.batch, 0, Duration::ZERO).await?;
-            for target in uses.values_mut() {
-                *target =
-                    batch.jobs.iter().find(|it| *target == it.name).map_or(target.take(), |it| json!(it.id));
-            }
-        }
         spec["name"] = "path-to".into();
-        spec["user"] = self.user.into();
         spec["members"] = false.into();
         spec["paths"] = true.into();
-        Ok(Some(spec))
+        Some(spec)
     }
 }
 

@@ -52,7 +52,10 @@ pub fn find(
     }
     let first_ids = || first[..ids.len()].iter().map(String::as_bytes);
     let has_number = first_ids().any(value::is_number);
-    let is_row = has_number && first_ids().all(value::may_be_number);
+    // pandas numbers the columns that have no names.
+    let is_numbering = first.iter().enumerate().all(|(position, field)| *field == position.to_string())
+        && rest.iter().any(|column| column.numbers == 0 && column.others > 0);
+    let is_row = has_number && first_ids().all(value::may_be_number) && !is_numbering;
     let mut is_known_to_lack_one =
         is_row || reading.text.header == Some(false) || reading.missing_header.is_some();
     if let Some((mut records, end)) = comments.filter(|_| reading.marks.comment.is_none()) {
@@ -84,9 +87,9 @@ pub fn find(
         None if !is_row && ids.iter().any(|id| first.iter().any(|name| name == id.name)) => {
             Ok(Header::FirstLine)
         }
-        _ if is_known_to_lack_one || (is_above_numbers && has_number) => Ok(Header::Missing),
+        _ if is_known_to_lack_one || (is_above_numbers && has_number && !is_numbering) => Ok(Header::Missing),
         // Its names are then refused, unless they tell where the ids are.
-        _ if is_above_numbers => Ok(Header::FirstLine),
+        _ if is_above_numbers && !is_numbering => Ok(Header::FirstLine),
         _ => {
             let shown = Vec::from_iter(first.iter().take(4).map(|field| excerpt(field.as_bytes())));
             let flags = Vec::from_iter(ids.iter().map(|id| format!("--{}", id.flag))).join(" and ");

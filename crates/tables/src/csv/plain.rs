@@ -90,7 +90,7 @@ impl<'a> Run<'a> {
         let (start, end) = self.bounds(row, position);
         match self.text[start..end].trim_ascii() {
             [first, text @ .., _] if Some(*first) == self.quote => Cell { text, quoted: true },
-            text => Cell { text: super::records::without_mark(text), quoted: false },
+            text => Cell { text: super::records::without_padding(text), quoted: false },
         }
     }
 

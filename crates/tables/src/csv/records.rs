@@ -21,10 +21,19 @@ use crate::{Error, memory};
 pub const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 
 /// A byte order mark before a field without quotes counts as a space, since one at the start of a line may begin a joined file.
+/// So does a no-break space on either side, which comes with whatever is pasted from a web page.
 #[inline(always)]
-pub fn without_mark(field: &[u8]) -> &[u8] {
-    field.strip_prefix(BYTE_ORDER_MARK).map_or(field, <[u8]>::trim_ascii_start)
+pub fn without_padding(field: &[u8]) -> &[u8] {
+    const NO_BREAK_SPACE: &[u8] = "\u{a0}".as_bytes();
+    let mut field = field.strip_prefix(BYTE_ORDER_MARK).map_or(field, <[u8]>::trim_ascii_start);
+    while let Some(rest) = field.strip_prefix(NO_BREAK_SPACE).or(field.strip_suffix(NO_BREAK_SPACE)) {
+        field = rest.trim_ascii();
+    }
+    field
 }
+
+/// Windows' `copy` and programs from DOS end a file with this.
+const CONTROL_Z: u8 = 0x1a;
 /// Bounds the memory that an unclosed quote, or a file that is not text, can take.
 pub const LONGEST_RECORD: u64 = 16 << 20;
 /// A longer record is read only while the process has memory for it.
@@ -224,7 +233,7 @@ impl Records {
     pub fn cell(&self, position: usize) -> Cell<'_> {
         let (range, quoted) = self.cells[position].clone();
         let text = &self.text[range];
-        Cell { text: if quoted { text } else { without_mark(text) }, quoted }
+        Cell { text: if quoted { text } else { without_padding(text) }, quoted }
     }
 
     pub fn cells(&self) -> impl DoubleEndedIterator<Item = Cell<'_>> {
@@ -266,19 +275,30 @@ impl Records {
         let escape = escape.map(|escape| escape.byte);
         let mut read = self.skip(from, |byte| !ends(byte) && Some(byte) != escape);
         let mut written = read;
+        // Spark's files have a bare backslash as text, and they have quotes and no tabs.
+        let is_as_postgres = escape == Some(b'\\') && (delimiter == b'\t' || quote.is_none());
+        let mut last_control = from;
+        let is_escaped_null = is_as_postgres && self.text[from..].starts_with(br"\\N");
         while let Some(&byte) = self.text.get(read).filter(|&&byte| !ends(byte)) {
             let is_special =
                 |&next: &u8| ends(next) || b"\r\n".contains(&next) || [quote, escape].contains(&Some(next));
             let escaped =
                 self.text.get(read + 1).copied().filter(|next| Some(byte) == escape && is_special(next));
-            self.text[written] = escaped.unwrap_or(byte);
+            let control = self.text.get(read + 1).filter(|_| is_as_postgres && Some(byte) == escape);
+            let control = control.and_then(|&letter| control_character(letter));
+            self.text[written] = escaped.or(control).unwrap_or(byte);
             written += 1;
-            read += 1 + usize::from(escaped.is_some());
+            if control.is_some() {
+                last_control = written;
+            }
+            read += 1 + usize::from(escaped.or(control).is_some());
             if read == self.text.len() && matches!(escaped, Some(b'\r' | b'\n')) {
                 self.read_line()?;
             }
         }
-        self.cells.push((from..from + self.text[from..written].trim_ascii_end().len(), false));
+        let end = last_control.max(from + self.text[from..written].trim_ascii_end().len());
+        // Its escape sets it apart from NULL, as quotes would.
+        self.cells.push((from..end, is_escaped_null && end - from == 2));
         Ok(read)
     }
 
@@ -333,6 +353,7 @@ impl Records {
                 if has_hole(&self.text[before..]) {
                     return Err(self.malformed("it has a run of zero bytes, so it was not written whole"));
                 }
+                self.text.pop_if(|last| *last == CONTROL_Z);
                 return Ok(self.end > self.last_line);
             }
         }
@@ -369,6 +390,11 @@ impl Records {
         let row = || format!("the row at byte {}, which may have a quote left open,", self.start);
         memory::check(RECORD_COPIES * self.text.len(), &self.file, row)
     }
+}
+
+/// What Postgres and MySQL mean by a backslash and this `letter`.
+fn control_character(letter: u8) -> Option<u8> {
+    b"bfnrtv".iter().position(|&it| it == letter).map(|at| b"\x08\x0c\n\r\t\x0b"[at])
 }
 
 /// Whether a `line` has zeros where a crash or an unfinished download has left rows out: within it, or up to the file's end.

@@ -446,6 +446,7 @@ impl<'a> Sampler<'a> {
         let found =
             |(name, sample): (&String, _)| Found { name: name.clone(), kind: Evidence::Sampled(sample) };
         Survey {
+            ordered: Vec::new(),
             file: file.clone(),
             columns: dialect.names.iter().zip(self.columns).map(found).collect(),
             rows: rows.max(self.rows) << u32::from(dialect.mirror.is_some()),

@@ -117,6 +117,9 @@ impl<'a> Findings<'a> {
             return Err(Error::Options(format!("an id may have {} columns at most", compound::MOST_COLUMNS)));
         }
         let filter = table.filter.as_deref().map(Filter::parse).transpose();
+        if let Ok(Some(filter)) = &filter {
+            table.refuse_prefixed_ids(filter)?;
+        }
         let column = Found { name: TYPE.to_owned(), kind: Evidence::Declared(Kind::Text) };
         Ok(Self {
             table,

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use phantom_filter::Filter;
+use phantom_format::columns::decimal::USUAL_DIGITS;
 use phantom_format::columns::{Column, Field, Kind};
 use phantom_lake::{DataFile, Type};
 use phantom_store::at_once;
@@ -71,6 +72,7 @@ impl LoggedTable {
             format: Format::Parquet,
             columns,
             id_names: Vec::new(),
+            ordered: Vec::new(),
             ranges: Vec::new(),
             rows: 0,
             bytes: 0,
@@ -96,6 +98,7 @@ impl LoggedTable {
                 let footer = outcome.unwrap_or_else(|| self.footer(listed, &Weight::any()))?;
                 local_times::refuse(&footer, listed, &must_be_exact)?;
                 let names = Arc::new(naming.present_names(&footer, listed)?);
+                note_wide_wholes(&mut surveys[0].columns, &footer.survey.columns, &names);
                 let uuids = naming.bare_uuids(&footer.survey, &names);
                 lists.insert(names.clone());
                 let names = lists.get(&names).cloned().unwrap_or(names);
@@ -119,6 +122,18 @@ impl LoggedTable {
             ));
         }
         parquet::describe(&file, weight)
+    }
+}
+
+/// Takes a table's whole decimals for amounts where the statistics of a file, whose columns have these `names`, show that no int64 holds them.
+fn note_wide_wholes(of_table: &mut [Found], of_file: &[Found], names: &[String]) {
+    for (found, name) in of_file.iter().zip(names) {
+        if let Evidence::Decimal([_, 0]) = found.kind
+            && let Some(own) =
+                of_table.iter_mut().find(|it| it.name == *name && it.kind == Evidence::WholeDecimal)
+        {
+            own.kind = Evidence::Decimal([USUAL_DIGITS as u8, 0]);
+        }
     }
 }
 

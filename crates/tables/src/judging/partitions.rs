@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 use std::path::Path;
 
 use phantom_filter::Filter;
-use phantom_format::columns::Field;
+use phantom_format::columns::{Field, Kind};
 use phantom_store::file::File;
 
 use crate::folders::Folders;
@@ -76,7 +76,11 @@ impl Partitions {
     /// Gives a folder's column to the survey of the first file that lies in such a folder, or else to the first of all.
     fn add_column(&self, Field { name, kind, is_untyped, .. }: Field, surveys: &mut [Survey]) {
         let first = surveys.iter().position(|it| self.folders.text_of(&it.file.path, &name).is_some());
-        let kind = if is_untyped { Evidence::Sampled(Default::default()) } else { Evidence::Declared(kind) };
+        let kind = match kind {
+            _ if is_untyped => Evidence::Sampled(Default::default()),
+            Kind::Text if surveys.iter().any(|it| it.ordered.contains(&name)) => Evidence::Ordered,
+            kind => Evidence::Declared(kind),
+        };
         if let Some(survey) = surveys.get_mut(first.unwrap_or(0)) {
             survey.columns.push(Found { name, kind });
         }

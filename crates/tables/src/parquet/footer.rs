@@ -292,11 +292,15 @@ pub fn describe(file: &File, weight: &Weight) -> Result<Described, Error> {
     });
     let infos = stored.root_schema().get_fields().iter().map(|field| field.get_basic_info());
     let ids = infos.map(|info| info.has_id().then(|| info.id())).collect();
+    let mut ordered =
+        note.filter(|note| note.len() <= LARGEST_HINTS).map(hints::ordered_by_pandas).unwrap_or_default();
+    ordered.retain(|name| file.path.contains('=') && !flat.contains_key(name.as_str()));
     let survey = Survey {
         file: file.clone(),
         format: Format::Parquet,
         columns: columns.collect(),
         id_names: Vec::new(),
+        ordered,
         ranges,
         rows,
         bytes,

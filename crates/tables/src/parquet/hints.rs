@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use arrow_ipc::TimeUnit;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use flatbuffers::VerifierOptions;
+use serde::Deserialize;
 
 /// How many times its own size a schema may have, once the parts that it uses more than once are counted for each use.
 const MOST_EXPANSION: usize = 16;
@@ -52,4 +53,28 @@ pub fn read(encoded: &[u8]) -> Option<BTreeMap<usize, Hint>> {
         Some((number, Hint::Duration(unit.to_owned())))
     };
     Some(schema.fields()?.iter().enumerate().filter_map(hint).collect())
+}
+
+/// The ordered categories in pandas' own `note`. Unlike Arrow's schema, that also has the columns which became folders.
+pub fn ordered_by_pandas(note: &[u8]) -> Vec<String> {
+    #[derive(Deserialize)]
+    struct Note {
+        columns: Vec<Column>,
+    }
+    #[derive(Deserialize)]
+    struct Column {
+        field_name: Option<String>,
+        metadata: Option<Categories>,
+    }
+    #[derive(Deserialize)]
+    struct Categories {
+        #[serde(default)]
+        ordered: bool,
+    }
+    let note = serde_json::from_slice(note).ok();
+    let columns = note.into_iter().flat_map(|Note { columns }| columns);
+    columns
+        .filter(|it| it.metadata.as_ref().is_some_and(|it| it.ordered))
+        .filter_map(|it| it.field_name)
+        .collect()
 }

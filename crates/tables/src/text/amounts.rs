@@ -2,8 +2,11 @@
 //!
 //! Money, rates and scores have few places. A number with more was computed and printed as a float, unless no float prints so.
 
-use phantom_format::columns::Kind;
+use std::collections::BTreeMap;
+
 use phantom_format::columns::decimal::{self, FLOAT_DIGITS, USUAL_DIGITS};
+use phantom_format::columns::{Column, Field, Kind};
+use serde::{Deserialize, Serialize};
 
 use super::value::{LAST_DIGITS, loss, parse};
 
@@ -14,8 +17,8 @@ const MOST_WHOLE_DIGITS: usize = 20;
 /// No decimal has an exponent that is further from 0.
 const LARGEST_EXPONENT: usize = 2 * USUAL_DIGITS;
 
-/// What the sampled numbers of a column show of that.
-#[derive(Clone, Debug, Default, PartialEq)]
+/// What some numbers of a column show of that.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amounts {
     /// The most digits before a point, and after one.
     whole_digits: usize,
@@ -50,6 +53,28 @@ impl Amounts {
         }
     }
 
+    /// Adds numbers that have been read as some `floats` and their `digits`.
+    fn add_column(&mut self, floats: &Column, digits: &Column) {
+        let Column::Float(floats) = floats else { return };
+        let bounds = |it: &Self| {
+            let places = it.places.min(MOST_PLACES);
+            [places, it.whole_digits.min(FLOAT_DIGITS - places)].map(|digits| 10f64.powi(digits as i32))
+        };
+        let [mut unit, mut limit] = bounds(self);
+        for (row, float) in floats.iter().enumerate() {
+            match (float, decimal::lost_digits(digits, row)) {
+                (_, Some(digits)) => self.add(digits.as_bytes()),
+                (Some(float), _)
+                    if float.abs() >= limit || (float * unit).round_ties_even() / unit != float =>
+                {
+                    self.add(decimal::spelling(float).as_bytes());
+                }
+                _ => continue,
+            }
+            [unit, limit] = bounds(self);
+        }
+    }
+
     pub fn merge(&mut self, other: &Self) {
         self.whole_digits = self.whole_digits.max(other.whole_digits);
         self.places = self.places.max(other.places);
@@ -66,6 +91,55 @@ impl Amounts {
         let room = USUAL_DIGITS.checked_sub(self.whole_digits).filter(|&room| self.places <= room)?;
         let spare = if self.is_partial { MOST_PLACES.min(room) } else { 0 };
         (!self.has_vast && (are_usual || self.needs_digits || is_chosen)).then_some(self.places.max(spare))
+    }
+}
+
+/// What all the rows of some edge columns show, by name. Samples decide only how a column is read, and this settles its type.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SeenAmounts(BTreeMap<String, Amounts>);
+
+/// The positions of each decimal among some `fields` whose places nobody has declared, and of its digits.
+fn undeclared(fields: &[Field]) -> impl Iterator<Item = [usize; 2]> {
+    let unchosen = fields.iter().enumerate().filter(|(_, field)| field.places.is_none());
+    unchosen.filter_map(|(digits, field)| {
+        let owner = decimal::owner(&field.name)?;
+        Some([fields.iter().position(|it| it.name == owner && it.places.is_some())?, digits])
+    })
+}
+
+impl SeenAmounts {
+    /// Those of some rows, which have a column for each of the `fields`.
+    pub fn of(fields: &[Field], columns: &[Column]) -> Self {
+        let of_column = |[floats, digits]: [usize; 2]| {
+            let mut amounts = Amounts::default();
+            amounts.add_column(&columns[floats], &columns[digits]);
+            (fields[floats].name.clone(), amounts)
+        };
+        Self(undeclared(fields).map(of_column).collect())
+    }
+
+    /// Takes in those of further rows.
+    pub fn merge(&mut self, other: &Self) {
+        other.0.iter().for_each(|(name, more)| self.0.entry(name.clone()).or_default().merge(more));
+    }
+
+    /// The same `fields`, with the types that they would have had if every row had been sampled.
+    pub fn settle(&self, fields: &[Field]) -> Vec<Field> {
+        /// The rows no longer show the zeros that their amounts ended with.
+        const CENTS: usize = 2;
+        let mut settled = fields.to_vec();
+        for [floats, digits] in undeclared(fields) {
+            let Field { name, places, precision, .. } = &mut settled[floats];
+            let Some(amounts) = self.0.get(name) else { continue };
+            let sampled = places.map(usize::from).filter(|&it| it != MOST_PLACES).unwrap_or(CENTS);
+            *places = amounts.places(false).map(|needed| needed.max(sampled) as u8);
+            *precision = precision.and(*places).map(|places| [USUAL_DIGITS as u8, places]);
+            if places.is_none() {
+                // They stay among the stored columns, as the digits of no column.
+                settled[digits].name = decimal::digits_name(&fields[digits].name);
+            }
+        }
+        settled
     }
 }
 

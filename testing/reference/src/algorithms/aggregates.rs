@@ -10,7 +10,7 @@ use serde::Deserialize;
 
 use super::totals;
 use crate::answer::{Answer, Values};
-use crate::filter::{Expression, Scope, Used, Width};
+use crate::filter::{Expression, Outline, Scope, Used, Width};
 use crate::graph::Vertex;
 use crate::rows::Passing;
 use crate::subgraph::{Direction, Subgraph};
@@ -58,6 +58,12 @@ pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -
         rows
     };
     let scope = if parameters.over == Over::Rows { Scope::RowAndEnds } else { Scope::Ends };
+    for text in
+        parameters.values.values().filter(|_| parameters.over == Over::Rows && graph.graph.lacks_rows())
+    {
+        let (_, calls) = Outline::of(graph.graph, used, text, scope)?;
+        ensure!(calls.iter().all(|call| ["min", "max"].contains(&&*call.function)), "the rows are not kept");
+    }
     let vertices = graph.selected.len();
     let groups = || (0..vertices).map(|v| chosen[v].then_some(v));
     let column = |text: &str| totals::column((graph.graph, used, scope), text, vertices, rows_of, groups());

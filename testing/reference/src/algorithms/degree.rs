@@ -2,11 +2,12 @@
 
 use anyhow::{Result, ensure};
 use itertools::Itertools;
+use phantom_format::columns::Kind;
 use phantom_format::jobs::Id;
 use serde::Deserialize;
 
 use super::{moments, totals};
-use crate::answer::{Answer, Values};
+use crate::answer::{Answer, Cell, Total, Values};
 use crate::filter::{Expression, Row, Scope, Used, double};
 use crate::rows::Passing;
 use crate::subgraph::{Direction, Subgraph};
@@ -19,6 +20,7 @@ pub struct Parameters {
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, sources }: Parameters) -> Result<Answer<'g>> {
+    ensure!(weight.is_none() || !graph.graph.lacks_rows(), "the rows are not kept");
     if graph.graph.edge_columns.is_empty()
         && weight.is_none()
         && graph.edge_where.is_none()
@@ -31,12 +33,14 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, sources }: Parameter
     let count = |is_source, count: fn(&[Row]) -> usize| {
         Values::LargeCounts(graph.map(0, |v| count(passing.at(v, is_source)) as u64))
     };
-    let neighbours = |rows: &[Row]| rows.iter().unique_by(|[_, other, _]| *other).count();
+    let neighbours = |rows: &[Row]| {
+        rows.iter().filter(|[own, other, _]| own != other).unique_by(|[_, other, _]| *other).count()
+    };
     let mut columns = vec![
         ("in_degree", count(false, neighbours)),
         ("out_degree", count(true, neighbours)),
-        ("in_rows", count(false, <[Row]>::len)),
-        ("out_rows", count(true, <[Row]>::len)),
+        ("in_rows", if_rows_are_kept(graph, count(false, <[Row]>::len))),
+        ("out_rows", if_rows_are_kept(graph, count(true, <[Row]>::len))),
     ];
     let unused = Used::default();
     if let Some(weight) = weight
@@ -61,6 +65,22 @@ pub fn solve<'g>(graph: &Subgraph<'g>, Parameters { weight, sources }: Parameter
     Ok(super::answer(graph, graph.vertices().filter(|&v| chosen[v]), columns))
 }
 
+fn if_rows_are_kept(graph: &Subgraph, counts: Values) -> Values {
+    // The part of a graph that was not read may have had repeats.
+    let may_lack_rows = graph.graph.is_partial && graph.graph.edge_columns.is_empty();
+    let either = |count| Total::OneOf([Cell::Count(count), Cell::Null].map(Total::Exactly).into());
+    match counts {
+        _ if graph.graph.lacks_rows() => Values::Times(Kind::Int, graph.array(None)),
+        Values::Counts(counts) if may_lack_rows => {
+            Values::Totals(counts.into_iter().map_into().map(either).collect())
+        }
+        Values::LargeCounts(counts) if may_lack_rows => {
+            Values::Totals(counts.into_iter().map(either).collect())
+        }
+        counts => counts,
+    }
+}
+
 fn of_simple_graph<'g>(graph: &Subgraph<'g>) -> Answer<'g> {
     let mut incoming = graph.array(0);
     let mut outgoing = graph.array(0);
@@ -70,12 +90,11 @@ fn of_simple_graph<'g>(graph: &Subgraph<'g>) -> Answer<'g> {
             incoming[w] += 1;
         }
     }
-    // Repeated rows have been collapsed.
     let columns = [
         ("in_degree", Values::Counts(incoming.clone())),
         ("out_degree", Values::Counts(outgoing.clone())),
-        ("in_rows", Values::Counts(incoming)),
-        ("out_rows", Values::Counts(outgoing)),
+        ("in_rows", if_rows_are_kept(graph, Values::Counts(incoming))),
+        ("out_rows", if_rows_are_kept(graph, Values::Counts(outgoing))),
     ];
     super::answer(graph, graph.vertices(), columns)
 }

@@ -6,11 +6,12 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, bail, ensure};
+use phantom_format::jobs::Id;
 use serde::Deserialize;
 
 use super::splitmix64;
 use crate::answer::{Answer, Values};
-use crate::filter::{Used, Width};
+use crate::filter::Used;
 use crate::partition::{Links, connected_parts, lasting_labels};
 use crate::rows::weighted_rows;
 use crate::subgraph::Subgraph;
@@ -42,8 +43,11 @@ pub fn solve<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Parameters) -> R
             }
         }
     }
-    let start = parameters.start.map_or(Ok(graph.array(None)), |column| read_start(graph, used, &column))?;
-    let groups = Vec::from_iter(start.iter().enumerate().map(|(v, value)| value.ok_or(v)));
+    let values = parameters.start.map_or(Ok(graph.array(None)), |column| read_start(graph, used, &column))?;
+    let start = Vec::from_iter(
+        values.iter().map(|value| if let Some(Id::Int(it)) = value { Some(*it) } else { None }),
+    );
+    let groups = Vec::from_iter(values.iter().enumerate().map(|(v, value)| value.as_ref().ok_or(v)));
     let of_vertices = links.clone();
     let mut labels = Vec::from_iter(0..links.len());
     let mut first = connected_parts(&links, &groups);
@@ -58,15 +62,15 @@ pub fn solve<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Parameters) -> R
     Ok(super::answer(graph, graph.vertices(), [("community", communities), ("label", lasting)]))
 }
 
-fn read_start(graph: &Subgraph, used: &Used, column: &str) -> Result<Vec<Option<i64>>> {
+fn read_start(graph: &Subgraph, used: &Used, column: &str) -> Result<Vec<Option<Id>>> {
     let column = super::aggregates::column_named(graph, used, column)?;
-    ensure!(matches!(column.width(), None | Some(Width::Integer)), "`start` is no integer");
     let mut start = graph.array(None);
     for v in graph.vertices() {
         start[v] = match column.value([v; 3])? {
-            Value::Int(value) => Some(value),
+            Value::Int(value) => Some(Id::Int(value)),
+            Value::Text(text) => Some(Id::Text(text.escape_ascii().to_string())),
             Value::Null => None,
-            _ => bail!("`start` is no integer"),
+            _ => bail!("`start` is neither an integer nor text"),
         };
     }
     Ok(start)

@@ -65,6 +65,10 @@ impl Moments {
             ("sum", Width::Decimal) => (exact(&sum)?, 0.0),
             ("sum" | "avg", _) if unbounded != 0.0 => (Value::Float(unbounded), 0.0),
             ("sum", _) => (Value::Float(nearest(&sum)?), error * count as f64),
+            // The last bit of a subnormal mean is more than any share of it.
+            ("avg", Width::Single | Width::Double) if size < f64::MIN_POSITIVE => {
+                (Value::Float(nearest(&(sum / BigDecimal::from(count)))?), error.max(0f64.next_up()))
+            }
             ("avg", _) => (Value::Float(nearest(&(sum / BigDecimal::from(count)))?), error),
             _ if count == 1 => (Value::Null, 0.0),
             _ if unbounded != 0.0 => (Value::Float(f64::NAN), 0.0),

@@ -22,6 +22,8 @@ pub struct Parameters {
     ties: bool,
     #[serde(default)]
     paths: bool,
+    #[serde(default)]
+    last_step: bool,
 }
 
 pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<'g>> {
@@ -37,7 +39,9 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
         earliest[source] = -NEVER;
         improved.insert(source, -NEVER);
     }
-    for _ in 0..parameters.max_depth.unwrap_or(u64::MAX) {
+    let mut before_last = None;
+    for left in (0..parameters.max_depth.unwrap_or(u64::MAX)).rev() {
+        before_last = (left == 0 && parameters.last_step).then(|| earliest.clone());
         for (v, arrival) in std::mem::take(&mut improved) {
             ensure!(stops[v].is_some(), "`stop_where` overflows at a vertex that is reached");
             for (time, w) in rows.between(v, arrival + Time::from(!ties), NEVER) {
@@ -54,8 +58,9 @@ pub fn solve<'g>(graph: &Subgraph<'g>, parameters: Parameters) -> Result<Answer<
 
     let reached = Vec::from_iter(graph.vertices().filter(|&v| earliest[v] < NEVER));
     let mut parent = graph.array(None);
-    for &v in reached.iter().filter(|&&v| paths && stops[v] == Some(false)) {
-        for (_, w) in rows.between(v, earliest[v] + 1, NEVER).filter(|&(time, w)| time == earliest[w]) {
+    let sent_at = before_last.as_ref().unwrap_or(&earliest);
+    for &v in reached.iter().filter(|&&v| paths && stops[v] == Some(false) && sent_at[v] < NEVER) {
+        for (_, w) in rows.between(v, sent_at[v] + 1, NEVER).filter(|&(time, w)| time == earliest[w]) {
             parent[w].get_or_insert(v);
         }
     }

@@ -229,7 +229,7 @@ pub fn merge_topology(
         let mut is_in_order = true;
         let mut last = Link::default();
         let pack = |links: &mut Vec<Link>| {
-            counts[1] += Link::collapse(links);
+            counts[1] += Link::collapse(links, other == shard);
             counts[0] += links.len() as u64;
             is_in_order &= links.first().is_none_or(|&first| last < first);
             last = links.last().copied().unwrap_or(last);

@@ -80,6 +80,7 @@ impl Question<'_> {
             }));
         }
         doubtful.sort_by_key(|it| (it.shard, timelines[it.shard].band_of(it.index)));
+        let counts_loops = reader.node.config.algorithms.counts_rows(self.job);
         // A flaw must be met whichever row comes first.
         let mut at_once = if sieve.query.may_fail() { u32::MAX } else { FIRST_ROWS };
         loop {
@@ -90,6 +91,9 @@ impl Question<'_> {
                 && has_to_spare(ROW_BYTES * rows);
             let mut leads = may_test.then(|| test(&sieve, &timelines, &mut doubtful, at_once)).flatten();
             let mut has_failed = leads.is_none();
+            if let Some(leads) = leads.as_mut().filter(|_| !counts_loops) {
+                leads.retain(|&(at, far)| far != timelines[doubtful[at].shard].address(doubtful[at].index));
+            }
             if self.job.filter.is_some() {
                 has_failed |= !self.keep_within_graph(reader, rounds, leads.get_or_insert_default()).await?;
             }

@@ -13,7 +13,7 @@ use phantom_algorithms::Thinning;
 use phantom_bsp::Rounds;
 use phantom_format::columns::Bitmap;
 use phantom_format::jobs::{EdgeQuery, Job};
-use phantom_layout::EdgeValues;
+use phantom_layout::{EdgeOrder, EdgeValues};
 use phantom_protocol::Fault;
 
 use super::neighbourhood::Attempt;
@@ -74,7 +74,7 @@ impl Isolation {
         Ok(self.open(jobs).next().is_none())
     }
 
-    /// Settles all other jobs, with one reading of the rows.
+    /// Settles all other jobs, with one reading of the rows for those that count self-loops, and one for the others.
     pub async fn find_the_rest(
         &mut self,
         reader: &RowReader<'_>,
@@ -82,9 +82,28 @@ impl Isolation {
         jobs: &[Job],
         lookups: &Lookups,
     ) -> Result<(), Fault> {
-        let open = Vec::from_iter(
-            self.open(jobs).map(|(number, job)| (number, job, Vertices::of(reader, job, jobs, lookups))),
-        );
+        for with_loops in [false, true] {
+            let open = self
+                .open(jobs)
+                .filter(|(_, job)| reader.node.config.algorithms.counts_rows(job) == with_loops);
+            let open = Vec::from_iter(
+                open.map(|(number, job)| (number, job, Vertices::of(reader, job, jobs, lookups))),
+            );
+            if !open.is_empty() {
+                let order = if with_loops { reader.row_order().await? } else { reader.edge_order().await? };
+                self.find_by_edge(reader, rounds, &order, open).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn find_by_edge(
+        &mut self,
+        reader: &RowReader<'_>,
+        rounds: &mut Rounds<()>,
+        order: &EdgeOrder,
+        open: Vec<(usize, &Job, Vertices)>,
+    ) -> Result<(), Fault> {
         let request = |(_, job, vertices): &(usize, &Job, Vertices)| EdgeRequest {
             query: EdgeQuery::presence_in(job),
             in_graph: vertices.in_graph.clone(),
@@ -92,9 +111,8 @@ impl Isolation {
         };
         let requests =
             Vec::from_iter(open.iter().filter(|(_, job, _)| job.edge_where.is_some()).map(request));
-        let order = reader.edge_order().await?;
         let mut outcomes =
-            reader.edge_values(rounds, &order, &requests, Thinning::Never).await?.outcomes.into_iter();
+            reader.edge_values(rounds, order, &requests, Thinning::Never).await?.outcomes.into_iter();
         for (number, job, Vertices { in_graph, sources }) in open {
             let passing = match job.edge_where.as_ref().and_then(|_| outcomes.next()).transpose() {
                 Ok(passing) => passing,
@@ -105,7 +123,7 @@ impl Isolation {
             };
             let kept = passing.as_deref().and_then(EdgeValues::bits);
             let far_ends = job.filter.as_ref().map(|_| &in_graph[..]);
-            let joined = by_edge::joined(reader, rounds, &order, kept, far_ends).await?;
+            let joined = by_edge::joined(reader, rounds, order, kept, far_ends).await?;
             let isolated =
                 sources.unwrap_or(in_graph).into_iter().zip(&joined).map(|(all, it)| all.without(it));
             self.dropped.insert(number, Ok(isolated.collect()));

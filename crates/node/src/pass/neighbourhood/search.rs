@@ -233,13 +233,13 @@ impl<'a> Search<'a> {
                     batch.positions.extend(first..rows.end.min(first.saturating_add(ROWS_AT_ONCE as u32)));
                     batch.lists.push((batch.positions.len(), *step, side as u8));
                     if batch.positions.len() >= ROWS_AT_ONCE
-                        && !self.test(lane, band, &mut batch, &mut passing)
+                        && !self.test(lane, timelines, band, &mut batch, &mut passing)
                     {
                         return Ok(());
                     }
                 }
             }
-            if !self.test(lane, band, &mut batch, &mut passing)
+            if !self.test(lane, timelines, band, &mut batch, &mut passing)
                 || !self.keep_pace(steps.len(), passing.rows.len() - earlier_rows)
             {
                 return Ok(());
@@ -266,7 +266,14 @@ impl<'a> Search<'a> {
     }
 
     /// Empties a batch, keeps those of its rows that pass and are in time, and says whether the search goes on.
-    fn test(&self, lane: &Lane, band: &Band, batch: &mut Batch, passing: &mut Passing) -> bool {
+    fn test(
+        &self,
+        lane: &Lane,
+        timelines: &Timelines,
+        band: &Band,
+        batch: &mut Batch,
+        passing: &mut Passing,
+    ) -> bool {
         if batch.positions.is_empty() {
             return true;
         }
@@ -284,6 +291,9 @@ impl<'a> Search<'a> {
             let value = answers.values.get(row).copied().unwrap_or(0);
             let Some(offer) = lane.offer(step, value as i64) else { continue };
             let far = band.far_end(batch.positions[row]);
+            if far == timelines.address(step.index) {
+                continue;
+            }
             passing.rows.push(Row { near: step.index, far, side, job: lane.job as u8, value });
             passing.offers.push((far, offer));
         }

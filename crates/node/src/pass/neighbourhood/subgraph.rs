@@ -210,7 +210,7 @@ fn topology_of(shard: u32, sizes: &[u32], rows: &[Listed]) -> Topology {
     let mut blocks = vec![Vec::new(); sizes.len()];
     for rows in rows.chunk_by(|a, b| a.other == b.other) {
         let mut links = Vec::from_iter(rows.iter().map(|row| row.link));
-        Link::collapse(&mut links);
+        Link::collapse(&mut links, false);
         blocks[rows[0].other as usize] = pack_block(&links);
     }
     let encoded = Topology::encode(ShardId(shard), sizes[shard as usize], &blocks);

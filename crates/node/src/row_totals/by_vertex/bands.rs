@@ -7,7 +7,7 @@ use std::sync::Arc;
 use phantom_filter::{Combiner, Quantity};
 use phantom_format::columns::Field;
 use phantom_format::jobs::{End, Fold, Function, Measure, Measured, Numbers, Purpose, Totals};
-use phantom_layout::{Band, Timelines};
+use phantom_layout::{Address, Band, Timelines};
 use phantom_runtime::memory::has_to_spare;
 
 use super::Task;
@@ -135,7 +135,8 @@ impl BandFolder<'_> {
             };
             if rows.by_neighbour {
                 let runs = Vec::from_iter(roles.clone().map(|(_, role)| &sides[role.side]));
-                add(roles.next()?.0, &self.neighbours(band, &runs))?;
+                let own = |vertex: usize| timelines.address(task.indices[vertex]);
+                add(roles.next()?.0, &self.neighbours(band, &runs, own))?;
             } else {
                 roles.try_for_each(|(part, role)| add(part, &sides[role.side]))?;
             }
@@ -171,14 +172,10 @@ impl BandFolder<'_> {
         Some(runs)
     }
 
-    /// One entry for each distinct far end of a vertex's rows in any of some lists.
-    fn neighbours(&self, band: &Band, lists: &[&Runs]) -> Runs {
+    /// One entry for each distinct far end of a vertex's rows in any of some lists, other than its `own` address.
+    fn neighbours(&self, band: &Band, lists: &[&Runs], own: impl Fn(usize) -> Address) -> Runs {
         const EMPTY: u64 = u64::MAX;
-        let far_ends = |list: &&Runs| match self.far.are_known() {
-            true => Vec::from_iter(list.far.iter().map(|&far| u64::from(far))),
-            false => bytemuck::cast_vec(band.far_ends(&list.positions)),
-        };
-        let far_ends = Vec::from_iter(lists.iter().map(far_ends));
+        let far_ends = Vec::from_iter(lists.iter().map(|list| band.far_ends(&list.positions)));
         let mut distinct = vec![0; far_ends.iter().map(Vec::len).sum()];
         let mut ends = Vec::new();
         let mut count = 0;
@@ -190,13 +187,16 @@ impl BandFolder<'_> {
             let size = (rows + rows / 4).max((32 * rows).min(4 * ROWS_AT_ONCE)).next_power_of_two();
             seen.resize(seen.len().max(size), EMPTY);
             places.clear();
+            let own = own(vertex);
             for (list, far_ends) in lists.iter().zip(&far_ends) {
-                places.extend(far_ends[list.of(vertex)].iter().map(|&far| {
-                    let mut place = (far.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize & (size - 1);
+                places.extend(list.of(vertex).filter(|&row| far_ends[row] != own).map(|row| {
+                    let Address(far) = far_ends[row];
+                    let mut place =
+                        ((far ^ far >> 32).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize & (size - 1);
                     while (seen[place] != EMPTY) & (seen[place] != far) {
                         place = (place + 1) & (size - 1);
                     }
-                    distinct[count] = far as u32;
+                    distinct[count] = list.far.get(row).copied().unwrap_or(0);
                     count += usize::from(std::mem::replace(&mut seen[place], far) == EMPTY);
                     place as u32
                 }));
