@@ -18,7 +18,7 @@ A link leads to the bug's file. Those that say *test* have an expected failure i
 | [Disks that are mounted over two stopped nodes](bugs/unannounced-mount-hides-data.md) hide their data | Not tried. It takes two mounts by hand, and the record shows why no process can see beneath them |
 | A starting node deletes `20270102.draft` | [Still shows](bugs/start-deletes-others-drafts.md); test |
 | **Input** | |
-| Sums and `edges` lack payments to oneself | [Still shows](bugs/self-payments-are-dropped.md); test |
+| Sums and `edges` lack payments to oneself | [Mended](bugs/self-payments-are-dropped.md); test |
 | Times with and without zones mix | [Still shows](bugs/times-with-and-without-zones-mix.md); test |
 | `31-08-22` is ordered by its letters | [Still shows](bugs/short-dates-ordered-by-letters.md); test |
 | [The parts of a failed Spark append](bugs/damaged-input-loads-silently.md) load once a later job has succeeded | Still shows, on a folder that was made to look so. No test could pass: a finished append leaves the same folder |

@@ -23,8 +23,9 @@ def aggregate(db: Database, job: Job) -> None:
 
 def degree(db: Database, job: Job) -> None:
     def side(name: str) -> str:
-        return f"""(SELECT near AS id, count(DISTINCT nullif(far, near)) AS {name}_degree, count(*) AS {name}_rows,
-            sum({job["weight"]}) AS {name}_sum FROM {passing(job | {"direction": name})} GROUP BY near)"""
+        return f"""(SELECT near AS id, count(DISTINCT nullif(far, near)) AS {name}_degree,
+            count(*) AS {name}_rows, sum({job["weight"]}) AS {name}_sum
+            FROM {passing(job | {"direction": name})} GROUP BY near)"""
 
     db.sql(f"""CREATE OR REPLACE TABLE expected AS
         SELECT coalesce(COLUMNS(*), 0) FROM (FROM {side("in")} FULL JOIN {side("out")} USING (id))""")

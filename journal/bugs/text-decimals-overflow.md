@@ -1,6 +1,6 @@
 # Some totals of amounts in text overflow, where doubles held them
 
-**State:** open.
+**State:** mended for edge columns, and open for vertex columns.
 
 **Found by** an independent test of [the mend that made them decimals](totals-depend-on-order.md).
 
@@ -11,6 +11,10 @@
 
 **Cause.** A column's places are fixed before its rows are read. A product of such totals, as in the textbook correlation, overflowed too, and [now gives way](text-total-rounded-beside-float32.md).
 
-**What a fix needs.** Readers that report what they saw, and a type that is settled at the commit.
+**Fix.** Samples still decide how an edge column is read, since its floats and digits lose nothing. Each origin's tally now notes what all its rows show, and `Snapshot::loaded` settles the type from the tallies, inherited ones included: the places that are used, or floats. The reference does the same.
 
-**Test.** `test_totals_of_text_that_no_decimal_holds_are_doubles` in `python/tests/test_amounts.py` is expected to fail.
+**Still so** for vertex columns, whose stored splits a later attempt does not read again, so that nothing has all their values. They keep 9 places.
+
+**Test.** `test_the_rows_that_no_sample_showed_settle_the_type_of_amounts` in `python/tests/test_amounts.py`. That of vertex columns, beside it, is expected to fail.
+
+**Cost.** One multiplication and one division for each amount of a load, not measured.

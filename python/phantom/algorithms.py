@@ -56,7 +56,7 @@ class Algorithms(abc.ABC):
     ) -> Job:
         """`id`, `in_degree`, `out_degree`, `in_rows` and `out_rows`. A `weight` adds their sums.
 
-        With `sources`, only those have a row.
+        With `sources`, only those have a row. Rows are NULL if the load merged any, for want of edge columns.
         """
         return self._run("degree", scope, weight=weight, sources=sources)
 

@@ -310,8 +310,8 @@ def _refuse_without(graph: Graph, nodes: list[Any]) -> None:
     if lacking:
         graph.remove()
         raise InvalidInput(
-            f"`vertices` lacks {lacking} of the graph's isolated nodes; list them there, give it as one table "
-            "in memory, or remove them from the graph"
+            f"`vertices` lacks {lacking} of the graph's isolated nodes; list them there, give it as one "
+            "table in memory, or remove them from the graph"
         )
 
 

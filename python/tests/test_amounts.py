@@ -347,6 +347,17 @@ def test_the_rows_that_no_sample_showed_settle_the_type_of_amounts(
     phantom.command("verify", jobs, results=tmp_path / "out", edges=edges, edge_columns="amount")
 
 
+@pytest.mark.xfail(strict=True, raises=phantom.JobFailed, reason="journal/bugs/text-decimals-overflow.md")
+def test_the_rows_that_no_sample_showed_settle_the_type_of_a_property(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    for number in range(600):
+        (tmp_path / f"{number}.csv").write_text("id,risk\n")
+    late = "id,risk\n" + "".join(f"{it},0.25\n" for it in range(1, 20_000)) + "0,0.30000000000000004\n"
+    (tmp_path / "late.csv.gz").write_bytes(gzip.compress(late.encode()))
+    cluster.load(name, {"src": [1], "dst": [0]}, tmp_path).aggregate({"risk": "sum(other.risk)"}).wait()
+
+
 def test_amounts_give_way_only_in_the_operation_that_needs_it(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:

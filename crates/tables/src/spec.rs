@@ -117,7 +117,7 @@ impl SpecTable {
             let name = name.as_deref().unwrap_or(usual);
             if let Some(prefix) =
                 prefix.as_deref().filter(|it| it.ends_with(|last: char| !last.is_alphanumeric()))
-                && filter.columns().contains(name)
+                && filter.columns().contains(&name)
                 && text.contains(&format!("'{prefix}"))
             {
                 return Err(Error::Options(format!(
