@@ -249,8 +249,8 @@ def test_a_graph_keeps_its_isolated_nodes_beside_a_vertex_table(
     graph = nx.DiGraph({1: [2], 8: [], 9: []})
     assert column(cluster.load(name, graph, {"id": [1, 8], "risk": [5, 6]}).cc()) == [1, 2, 8, 9]
     with pytest.raises(phantom.InvalidInput, match="lacks 1 of"):
-        cluster.load(f"{name}-file", graph, text_file(tmp_path, "id", "8"))
-    assert cluster.load(f"{name}-file", graph, text_file(tmp_path, "id", "8", "9")).vertices == 4
+        cluster.load(f"{name}-file", graph, text_file(tmp_path, "id", "1", "8"))
+    assert cluster.load(f"{name}-file", graph, text_file(tmp_path, "id", "1", "8", "9")).vertices == 4
 
 
 def test_what_arrow_cannot_hold_is_invalid_input(cluster: phantom.Cluster, name: str) -> None:
