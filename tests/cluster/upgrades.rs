@@ -195,12 +195,16 @@ fn every_stored_fixture_is_opened_or_refused_untouched() -> Result<()> {
 }
 
 /// The fixture has the jobs `groups` of `leiden` and `rings` of `cycles` with `members`, from before they gave `label` and `origin`.
+fn start_without_later_columns(root: &Path) -> Result<Cluster> {
+    let archive = Path::new(FIXTURES).join("results-without-label-and-origin.tgz");
+    Command::new("tar", "-x").path("-f", archive).path("-C", root).succeed()?;
+    Cluster::start(BINARY, root.join("cluster"), "")
+}
+
 #[test]
 fn results_that_lack_a_later_column_are_read_and_used_without_it() -> Result<()> {
     let root = TempDir::new()?;
-    let archive = Path::new(FIXTURES).join("results-without-label-and-origin.tgz");
-    Command::new("tar", "-x").path("-f", archive).path("-C", &root).succeed()?;
-    let cluster = Cluster::start(BINARY, root.path().join("cluster"), "")?;
+    let cluster = start_without_later_columns(root.path())?;
     let ask = |words: &str| cluster.command(words).json::<Json>();
     let rows = json!({"groups": {"id": "a", "community": "a"}, "rings": {"id": "a", "length": 3}});
     assert_eq!(ask("vertex g a --batch 1")?["results"], rows);
@@ -212,6 +216,8 @@ fn results_that_lack_a_later_column_are_read_and_used_without_it() -> Result<()>
             let words = format!("result {name} --batch 1 --top {top}");
             assert_eq!(ask(&format!("{words} --with risk"))?[0], row);
             cluster.command(&format!("{words} --by {lacking}")).fail(&["run the job again"])?;
+            // The name is free for a property, though this snapshot has none of it.
+            cluster.command(&format!("{words} --with {lacking}")).fail(&["no ", lacking])?;
         }
     }
     assert_eq!(ask("result rings --batch 1 --path-to a")?.as_array().map(Vec::len), Some(3));

@@ -12,6 +12,7 @@ mod http;
 mod leader;
 pub mod results;
 mod tls;
+mod turns;
 
 use std::sync::Arc;
 
@@ -48,6 +49,12 @@ impl Client {
             coordinators: leader::Coordinators::new(http.clone(), address)?.into(),
             nodes: blobs::Nodes::new(http),
         })
+    }
+
+    /// Has the first call that waits for the operator `notify` the user of what must be done.
+    pub fn notifying(self, notify: fn(&str)) -> Self {
+        self.coordinators.set_notify(notify);
+        self
     }
 }
 

@@ -25,6 +25,7 @@ mod client;
 mod commits;
 mod copies;
 mod cramped;
+mod dials;
 mod embedded;
 mod faltering;
 mod faults;
@@ -65,6 +66,7 @@ pub use age::FIRST_AGED_SEED;
 pub use away::away_storm;
 pub use copies::operator_storm;
 pub use cramped::{cramped_storm, loss_when_cramped};
+pub use dials::{dials_for_each_pair, dials_of_nodes_without_a_leader};
 pub use embedded::embedded_store_storm;
 pub use faltering::{faltering_rack, faltering_rack_is_repaired_at_once};
 pub use folders::{node_is_ready_on_another_folder, partners_are_drained_on_other_folders};
@@ -85,7 +87,7 @@ pub use history::{
     store_and_a_node_forget_many_leaders, store_forgets_a_batch, store_forgets_a_restore,
     store_forgets_large_batches, store_forgets_what_came_before_its_keepers,
     store_forgets_while_keepers_are_slow, store_goes_back_and_returns, store_keeps_forgetting, store_wanders,
-    tails_are_slow_to_fetch, wrong_clocks,
+    tails_are_slow_to_fetch, witness_returns_while_most_are_away, wrong_clocks,
 };
 pub use keepers::{every_keeper_hangs, keepers_on_bad_disks};
 pub use large::{batch_across_a_wide_cut, layouts_outlive_a_leader};

@@ -24,6 +24,7 @@ const WORTH_SAVING: Duration = Duration::from_secs(5);
 
 impl Membership {
     pub fn note_vitals(&mut self, id: NodeId, vitals: Vitals) {
+        self.detector.note_lag(id, vitals.lag, self.now);
         let node = self.roster.node_mut(id);
         node.memory = vitals.memory;
         if let Some(session) = node.session.as_mut().filter(|_| vitals.cores > 0) {
@@ -31,6 +32,7 @@ impl Membership {
         }
         if let Some((session, free_space)) = node.session.as_ref().zip(vitals.free_space) {
             node.free_space = Some((session.address.host().to_owned(), free_space));
+            node.shelved_bytes = vitals.shelved_bytes;
         }
         self.roster.host_cores = Some(vitals.host_cores).filter(|&cores| cores > 0);
         if let Some(stolen) = vitals.stolen.filter(|_| self.ring.contains(id)) {

@@ -1,244 +1,201 @@
-//! A holder's part in reshaping a column: it decodes a source's rows, sorts them by destination, and hands them out.
+//! A source's part in an exchange: it reads its rows, and sorts them by destination.
+//!
+//! A small split has many columns in one piece, and fetching that costs more than decoding one of them. So a source whose splits are
+//! small scatters a whole [`Band`](super::Band) at once.
 
-use std::collections::VecDeque;
+use std::collections::BTreeMap;
 use std::future::ready;
-use std::sync::Arc;
-use std::time::Duration;
+use std::sync::{Arc, Weak};
 
 use bytes::Bytes;
-use futures::future::join_all;
-use phantom_bsp::Buckets;
 use phantom_format::columns::{Column, Field};
 use phantom_format::graph::{
     Bundle, Form, Piece, Slab, SplitIndex, decode_column, decode_destinations, decode_splits,
 };
-use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, HeldSplit, Route, RunId, Snapshot};
 use phantom_runtime::memory::with_room;
 use phantom_tables::decode_excerpt;
-use phantom_transport::{Request, Server};
-use serde::{Deserialize, Serialize};
-use tokio::time::timeout;
 
-use super::shelf::{self, Kept, Making, Scattered, ShelfFile};
-use super::{ShardColumn, mismatch};
+use super::batch::{Lists, Sorter};
+use super::shelf::{self, Item, Product};
+use super::{Derived, mismatch, names};
 use crate::context::Context;
-use crate::holders::HEAD_START;
 
-/// A holder that is still at work says so after this long, so that it is not taken for a frozen one.
-const PATIENCE: Duration = HEAD_START.checked_div(2).unwrap();
+/// Splits are small if they have fewer rows on average.
+const ROWS_OF_SMALL_SPLIT: u64 = 16 << 10;
 
-/// How many bytes of rows are sorted at once: one part in so many of the node's slack, within these bounds.
-const SORTED_ONE_IN: u64 = 64;
-const LEAST_SORTED: u64 = 512 << 10;
-const MOST_SORTED: u64 = 4 << 20;
-
-/// Asks for the rows that some sources have for some shards: shard by shard, and in the sources' order. The answer's bulk has
-/// them as encoded columns.
-#[derive(Serialize, Deserialize)]
-pub struct Pull {
-    pub snapshot: RunId,
-    pub column: usize,
-    pub shards: Vec<u32>,
-    pub sources: Vec<u32>,
-    /// How many of those rows the asker has already.
-    pub after: usize,
-    /// The answer ends once it has this many bytes.
-    pub enough: usize,
-}
-
-#[derive(Serialize, Deserialize)]
-pub enum Pulled {
-    /// The sources are being scattered, so ask again.
-    NotYet,
-    /// The bulk begins with some rows that the asker has already, if it had those from another holder.
-    Rows {
-        repeated: usize,
-        /// For each column in the bulk, its shard and how many rows it has.
-        counts: Vec<(u32, usize)>,
-        are_last: bool,
-    },
-}
-
-impl Request for Pull {
-    const NAME: &str = "node.pull_column";
-    type Response = Result<Pulled, Fault>;
-}
-
-pub fn serve(node: &Arc<Context>, server: Server) -> Server {
-    let node = node.clone();
-    server.handle(move |pull: Pull, _| {
-        let node = node.clone();
-        async move {
-            let answer = async {
-                let (pulled, rows) = pull.answer(&node).await?;
-                Ok((pulled, shelf::read(&node, pull.snapshot, rows).await?))
-            };
-            match answer.await {
-                Ok((pulled, bulk)) => (Ok(pulled), bulk),
-                Err(fault) => (Err(fault), Vec::new()),
+/// Begins to scatter some `items` of one source, which differ only in their column if they are several.
+pub fn begin(node: &Arc<Context>, items: &[Item]) -> Vec<Product> {
+    let turns = &node.reshaping.scatter_turns;
+    let together = (items.len() > 1).then(|| {
+        let (context, items) = (node.clone(), items.to_vec());
+        shelf::make(node, turns, ready(Ok(())), async move |()| scatter_columns(&context, &items).await)
+            .outcome
+    });
+    let count = items.len();
+    let begin_one = |(position, &item): (usize, &Item)| {
+        let together = together.clone();
+        let share = async move {
+            let Some(together) = together else { return Ok(None) };
+            match together.await {
+                Ok(lists) => Ok(lists.chunks((lists.len() / count).max(1)).nth(position).map(<[_]>::to_vec)),
+                // Only alone does each show whether it is the one that is damaged.
+                Err(Fault::Input(_)) => Ok(None),
+                Err(fault) => Err(fault),
             }
-        }
-    })
+        };
+        let context = node.clone();
+        shelf::make(node, turns, share, async move |share| match share {
+            Some(lists) => Ok(lists),
+            None => scatter(&context, item).await,
+        })
+    };
+    items.iter().enumerate().map(begin_one).collect()
 }
 
-impl Pull {
-    pub async fn answer(&self, node: &Arc<Context>) -> Result<(Pulled, Vec<Kept>), Fault> {
-        let Self { snapshot, column, .. } = *self;
-        let sources =
-            self.sources.iter().map(|&shard| scattered(node, ShardColumn { snapshot, shard, column }));
-        let Ok(sources) = timeout(PATIENCE, join_all(sources)).await else {
-            return Ok((Pulled::NotYet, Vec::new()));
-        };
-        let sources = sources.into_iter().collect::<Result<Vec<_>, _>>()?;
-        let of_shard = |shard: u32| {
-            let pieces = sources.iter().filter_map(move |source| source.get(shard as usize)).flatten();
-            pieces.map(move |piece| (shard, piece))
-        };
-        let mut repeated = self.after;
-        let mut counts = Vec::new();
-        let mut chosen = Vec::new();
-        let mut bytes = 0;
-        let mut are_last = true;
-        for (shard, (rows, kept)) in self.shards.iter().copied().flat_map(of_shard) {
-            if chosen.is_empty() && repeated >= *rows {
-                repeated -= rows;
-            } else if bytes < self.enough {
-                bytes += kept.size();
-                counts.push((shard, *rows));
-                chosen.push(kept.clone());
-            } else {
-                are_last = false;
-                break;
-            }
-        }
-        Ok((Pulled::Rows { repeated, counts, are_last }, chosen))
+async fn scatter(node: &Context, source: Item) -> Result<Lists, Fault> {
+    if let Derived::Column(_) = source.derived {
+        return scatter_columns(node, &[source]).await;
     }
+    let sources = node.reshaping.whereabouts.sources(source.snapshot.ids()).await?;
+    let route = sources.routes.get(source.number as usize).ok_or_else(mismatch)?;
+    let mut sorter = Sorter::new(node, source, sources.routes.len(), 1);
+    match source.derived {
+        Derived::Questions(output) => {
+            names::scatter_questions(node, &sources.snapshot, output, route.shard, &mut sorter).await?
+        }
+        _ => names::scatter_ids(node, &sources.snapshot, route, &mut sorter).await?,
+    }
+    sorter.finish().await
 }
 
-fn scattered(node: &Arc<Context>, source: ShardColumn) -> Making<Scattered> {
-    let shelf = node.reshaping.shelves.scattered.of(source.snapshot);
-    let make = |_: &[u32]| {
-        let scattering = scatter(node.clone(), shelf.file.clone(), source);
-        vec![shelf::make(node, &node.reshaping.scatter_turns, ready(Ok(())), |()| scattering)]
-    };
-    shelf.find_or_make(source, [source.shard], make)
-}
-
-async fn scatter(node: Arc<Context>, file: Arc<ShelfFile>, source: ShardColumn) -> Result<Scattered, Fault> {
-    let sources = node.reshaping.whereabouts.sources(source.snapshot).await?;
-    let sorted_at_once = Shares::of(node.config.memory).slack / SORTED_ONE_IN;
-    let mut scatter = Scatter {
-        node: &node,
-        file,
-        source,
-        field: sources.snapshot.fields.get(source.column).ok_or_else(mismatch)?,
-        route: sources.routes.get(source.shard as usize).ok_or_else(mismatch)?,
-        sorted_at_once: sorted_at_once.clamp(LEAST_SORTED, MOST_SORTED) as usize,
-        unsorted: Vec::new(),
-        rows: 0,
-        destinations: VecDeque::new(),
-        next_destinations: 0,
-        scattered: vec![Vec::new(); sources.snapshot.shards.len()],
-    };
+/// The lists of one column after those of another. There are none if the columns are several, and better scattered side by side.
+async fn scatter_columns(node: &Context, items: &[Item]) -> Result<Lists, Fault> {
+    let Item { snapshot, number, .. } = items[0];
+    let sources = node.reshaping.whereabouts.sources(snapshot.body()).await?;
+    let route = sources.routes.get(number as usize).ok_or_else(mismatch)?;
+    let mut source = Source { node, snapshot, route, destinations: BTreeMap::new() };
     let (numbers, counts): (Vec<_>, Vec<_>) =
-        decode_splits(&scatter.piece(Piece::SPLITS).await?)?.into_iter().unzip();
-    let splits = node.reshaping.whereabouts.splits(source.snapshot, numbers).await?;
-    for (split, rows) in splits.iter().zip(counts) {
-        scatter.add_split(split).await?;
-        if std::mem::take(&mut scatter.rows) != rows {
+        decode_splits(&source.piece(Piece::SPLITS).await?)?.into_iter().unzip();
+    if items.len() > 1 && counts.iter().sum::<u64>() >= ROWS_OF_SMALL_SPLIT * counts.len() as u64 {
+        return Ok(Vec::new());
+    }
+    let mut scatters = Vec::new();
+    for &item in items {
+        let Derived::Column(column) = item.derived else { return Err(mismatch()) };
+        scatters.push(Scatter {
+            column,
+            field: sources.snapshot.fields.get(column).ok_or_else(mismatch)?,
+            rows: 0,
+            destinations: Arc::default(),
+            used_destinations: 0,
+            next_piece: 0,
+            sorter: Sorter::new(node, item, sources.routes.len(), items.len()),
+        });
+    }
+    for (split, rows) in node.reshaping.whereabouts.splits(snapshot, numbers).await?.iter().zip(counts) {
+        source.add_split(split, &mut scatters).await?;
+        if scatters.iter_mut().any(|scatter| std::mem::take(&mut scatter.rows) != rows) {
             return Err(mismatch());
         }
     }
-    scatter.sort().await?;
-    Ok(scatter.scattered)
+    let mut lists = Vec::new();
+    for scatter in scatters {
+        lists.extend(scatter.sorter.finish().await?);
+    }
+    Ok(lists)
 }
 
-struct Scatter<'a> {
+/// One source of the vertex table.
+struct Source<'a> {
     node: &'a Context,
-    file: Arc<ShelfFile>,
-    source: ShardColumn,
-    field: &'a Field,
+    snapshot: RunId,
     route: &'a Route,
-    sorted_at_once: usize,
-    unsorted: Vec<Column>,
-    /// How many rows the present split has given.
-    rows: u64,
-    /// Those of the rows from the first unsorted one on, as far as they have been read, and the piece that follows.
-    destinations: VecDeque<u32>,
-    next_destinations: usize,
-    scattered: Scattered,
+    /// By number, the pieces of destinations that some column is in.
+    destinations: BTreeMap<usize, Weak<Vec<u32>>>,
 }
 
-impl Scatter<'_> {
+impl Source<'_> {
     async fn piece(&self, piece: Piece) -> Result<Bytes, Fault> {
-        let blob = Snapshot::blob(self.source.snapshot, self.source.shard, piece);
+        let blob = Snapshot::blob(self.snapshot, self.route.shard, piece);
         Ok(self.node.replicas.fetch(blob, &self.route.sources).await?)
     }
 
-    async fn add_split(&mut self, (split, holders): &HeldSplit) -> Result<(), Fault> {
+    async fn destinations(&mut self, number: usize) -> Result<Arc<Vec<u32>>, Fault> {
+        if let Some(destinations) = self.destinations.get(&number).and_then(Weak::upgrade) {
+            return Ok(destinations);
+        }
+        let destinations = Arc::new(decode_destinations(&self.piece(Piece::destinations(number)).await?)?);
+        self.destinations.insert(number, Arc::downgrade(&destinations));
+        Ok(destinations)
+    }
+
+    async fn add_split(
+        &mut self,
+        (split, holders): &HeldSplit,
+        scatters: &mut [Scatter<'_>],
+    ) -> Result<(), Fault> {
         let replicas = &self.node.replicas;
         let index = SplitIndex::decode(&replicas.fetch(split.blob(0), holders).await?)?;
         for (columns, piece) in index.bundles.into_iter().zip(1..) {
-            if columns.contains(&self.source.column) {
+            if scatters.iter().any(|scatter| columns.contains(&scatter.column)) {
                 let bundle = replicas.fetch(split.blob(piece), holders).await?;
-                for slab in Bundle::slabs_of(self.source.column, &bundle)? {
-                    self.add_slab(slab).await?;
+                for scatter in scatters.iter_mut().filter(|scatter| columns.contains(&scatter.column)) {
+                    for slab in Bundle::slabs_of(scatter.column, &bundle)? {
+                        scatter.add_slab(self, slab).await?;
+                    }
                 }
             }
         }
         Ok(())
     }
+}
 
-    async fn add_slab(&mut self, Slab { form, bytes, .. }: Slab) -> Result<(), Fault> {
+/// One source's part of one column.
+struct Scatter<'a> {
+    column: usize,
+    field: &'a Field,
+    /// How many rows the present split has given.
+    rows: u64,
+    /// The piece of destinations that it is in, how many of those it has used, and the piece that follows.
+    destinations: Arc<Vec<u32>>,
+    used_destinations: usize,
+    next_piece: usize,
+    sorter: Sorter<'a>,
+}
+
+impl Scatter<'_> {
+    async fn add_slab(
+        &mut self,
+        source: &mut Source<'_>,
+        Slab { form, bytes, .. }: Slab,
+    ) -> Result<(), Fault> {
         let field = self.field;
         if form == Form::Encoded {
-            return self.add(with_room(bytes.len(), || decode_column(&bytes))?).await;
+            return self.add(source, with_room(bytes.len(), || decode_column(&bytes))?).await;
         }
         for rows in decode_excerpt(bytes, field).map_err(|error| fault_in(field, error))? {
-            self.add(rows.map_err(|error| fault_in(field, error))?).await?;
+            self.add(source, rows.map_err(|error| fault_in(field, error))?).await?;
         }
         Ok(())
     }
 
-    async fn add(&mut self, rows: Column) -> Result<(), Fault> {
+    async fn add(&mut self, source: &mut Source<'_>, mut rows: Column) -> Result<(), Fault> {
         if rows.kind() != self.field.kind {
             return Err(mismatch());
         }
         self.rows += rows.len() as u64;
-        self.unsorted.push(rows);
-        if self.unsorted.iter().map(Column::memory).sum::<usize>() >= self.sorted_at_once {
-            self.sort().await?;
-        }
-        Ok(())
-    }
-
-    /// Puts the unsorted rows on the shelf.
-    async fn sort(&mut self) -> Result<(), Fault> {
-        let parts = std::mem::take(&mut self.unsorted);
-        let count = parts.iter().map(Column::len).sum();
-        while self.destinations.len() < count {
-            let piece = self.piece(Piece::destinations(self.next_destinations)).await?;
-            self.destinations.extend(decode_destinations(&piece)?);
-            self.next_destinations += 1;
-        }
-        let destinations = Vec::from_iter(self.destinations.drain(..count));
-        let shards = self.scattered.len();
-        if destinations.iter().max().is_some_and(|&shard| shard as usize >= shards) {
-            return Err(mismatch());
-        }
-        let by_shard = Buckets::new(shards, &destinations, 0u32..);
-        let with_rows = Vec::from_iter((0..shards).filter(|&shard| !by_shard.get(shard).is_empty()));
-        let encoded = with_room(2 * parts.iter().map(Column::memory).sum::<usize>(), || {
-            let all = Column::concat(self.field.kind, &parts);
-            drop(parts);
-            with_rows
-                .iter()
-                .map(|&shard| all.take_rows(&by_shard.get(shard).to_vec().into()).encode())
-                .collect()
-        });
-        for (shard, kept) in with_rows.into_iter().zip(self.file.keep(self.node, encoded).await) {
-            self.scattered[shard].push((by_shard.get(shard).len(), kept));
+        while !rows.is_empty() {
+            if self.used_destinations == self.destinations.len() {
+                self.destinations = source.destinations(self.next_piece).await?;
+                self.used_destinations = 0;
+                self.next_piece += 1;
+            }
+            let destinations = &self.destinations[self.used_destinations..];
+            let count = rows.len().min(destinations.len());
+            self.sorter.add(&destinations[..count], &[rows.slice(0, count)]).await?;
+            self.used_destinations += count;
+            rows = rows.slice(count, rows.len() - count);
         }
         Ok(())
     }

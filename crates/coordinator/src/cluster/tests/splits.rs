@@ -296,7 +296,7 @@ fn a_load_that_keeps_losing_nodes_replaces_its_copies_last_and_then_gives_up_its
 #[test]
 fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() {
     let mut rig = Rig::new(4, None);
-    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id());
+    let sought = Sought::Sources(rig.cluster.tables.snapshots.iter().next().unwrap().id().body(), None);
     let ask = |rig: &mut Rig| match rig.cluster.find(&sought) {
         Found::Sources(sources) => sources.routes,
         other => panic!("{other:?}"),
@@ -307,6 +307,30 @@ fn nodes_that_ask_together_are_told_the_same_routes_and_later_ones_fresh_ones() 
     rig.destroy(&[0]);
     rig.wait(1);
     assert!(!names_first(&ask(&mut rig)));
+}
+
+#[test]
+fn a_node_that_asks_again_is_sent_only_the_routes_that_have_changed() {
+    let mut rig = Rig::new(16, None);
+    let body = rig.cluster.tables.snapshots.iter().next().unwrap().id().body();
+    let all = |rig: &mut Rig| match rig.cluster.find(&Sought::Sources(body, None)) {
+        Found::Sources(sources) => sources,
+        other => panic!("{other:?}"),
+    };
+    let first = all(&mut rig);
+    let changes = |rig: &mut Rig| match rig.cluster.find(&Sought::Sources(body, Some(first.version))) {
+        Found::Changes(_, routes) => routes,
+        other => panic!("{other:?}"),
+    };
+    rig.wait(5);
+    assert_eq!(changes(&mut rig), []);
+    rig.destroy(&[0]);
+    rig.wait(1);
+    let changed = changes(&mut rig);
+    assert!((1..first.routes.len() / 2).contains(&changed.len()), "{}", changed.len());
+    let mut routes = first.routes.to_vec();
+    changed.iter().for_each(|route| routes[route.shard as usize] = route.clone());
+    assert_eq!(routes, *all(&mut rig).routes);
 }
 
 impl Rig {
@@ -350,4 +374,33 @@ fn a_load_inherits_a_split_that_is_on_a_spare_and_does_not_credit_that_copy_unle
     rig.wait(5);
     assert!(rig.cluster.tables.snapshots.named("next").is_ok());
     assert_eq!(rig.disks.iter().filter(|disk| disk.get(&(object, 0)) == Some(&0b11)).count(), 2);
+}
+
+#[test]
+fn a_load_credits_no_inherited_copy_whose_holder_was_away_or_silent_until_that_has_read_it_back() {
+    for is_away in [true, false] {
+        let mut rig = Rig::new(33, None);
+        let (object, spare) = rig.store_split_on_spare();
+        rig.held_repairs = Some(Vec::new());
+        if is_away {
+            rig.kill(spare);
+        }
+        rig.begin(&request("next", Some("h"))).unwrap();
+        let (run, orders) = rig.latest_attempt();
+        match is_away {
+            true => rig.start(spare),
+            false => rig.tell(
+                *orders.keys().next().unwrap(),
+                Report::Run(run, Event::Unsound(address(spare), object)),
+            ),
+        }
+        rig.wait(1);
+        rig.read_back.clear();
+        rig.end_attempt();
+        rig.release_repairs();
+        rig.wait(30);
+        assert!(rig.cluster.tables.snapshots.named("next").is_ok());
+        let has_read_it = |&node: &usize| rig.read_back.contains(&(node, object));
+        assert!((0..33).filter(has_read_it).count() >= 2, "{is_away}");
+    }
 }
