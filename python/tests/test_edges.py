@@ -63,7 +63,9 @@ def test_the_rows_at_and_among_vertices_are_duckdbs(
     loaded = f"SELECT src, dst, {', '.join(KEPT)} FROM {table} WHERE unused >= 999"
     if undirected:
         loaded += f" UNION ALL SELECT dst, src, {', '.join(KEPT)} FROM ({loaded})"
-    [counts] = duckdb.sql(f"SELECT count(*), count(DISTINCT (src, dst)) FROM ({loaded})").fetchall()
+    [counts] = duckdb.sql(
+        f"SELECT count(*), count(DISTINCT (src, dst)) FILTER (src <> dst) FROM ({loaded})"
+    ).fetchall()
     assert (graph.rows, graph.edges) == counts
     assert list(graph.edge_columns) == KEPT
 

@@ -109,5 +109,9 @@ def test_rows_are_not_counted_if_the_load_dropped_some(cluster: phantom.Cluster,
         {"out_degree": 1, "out_rows": None}
     ]
     with pytest.raises(phantom.JobFailed, match="edge_columns"):
-        graph.aggregate({"mean": "avg(other.id)"}).wait()
-    assert graph.aggregate({"most": "max(other.id)"}).to_arrow(ids=[1])["most"].to_pylist() == [2]
+        graph.aggregate({"mean": "avg(other.id)"}, over="rows").wait()
+    for job in [
+        graph.aggregate({"v": "max(other.id)"}, over="rows"),
+        graph.aggregate({"v": "sum(other.id)"}),
+    ]:
+        assert job.to_arrow(ids=[1])["v"].to_pylist() == [2]

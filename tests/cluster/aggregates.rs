@@ -18,13 +18,13 @@ fn aggregates_use_results_and_are_used_with_ids_of_either_type() -> Result<()> {
         json!({"name": "parts", "algorithm": "scc", "where": "risk > 0.2"}),
         json!({"name": "sizes", "algorithm": "summary", "uses": parts, "by": "c.component",
                "values": {"size": "count(*)", "risk": "avg(risk)"}}),
-        json!({"name": "around", "algorithm": "aggregate", "over": "neighbours", "uses": {"c": "parts", "s": "sizes"}, "values": {
+        json!({"name": "around", "algorithm": "aggregate", "uses": {"c": "parts", "s": "sizes"}, "values": {
             "inside": "avg(other.c.component = self.c.component)",
             "largest": "max(other.s.size)",
             "named": "count(other.region)",
         }}),
         json!({"algorithm": "cc", "uses": {"a": "around"}, "where": "coalesce(a.inside, 0) * a.named >= 2"}),
-        json!({"algorithm": "aggregate", "over": "neighbours", "direction": "both", "where": "abs(age) > 5", "values": {
+        json!({"algorithm": "aggregate", "direction": "both", "where": "abs(age) > 5", "values": {
             "older": "max(other.age - self.age)",
             "near": "sum(other.region = self.region AND other.id <> self.id)",
         }}),
@@ -33,7 +33,7 @@ fn aggregates_use_results_and_are_used_with_ids_of_either_type() -> Result<()> {
         // The text of these two is the same.
         json!({"algorithm": "summary", "uses": parts, "by": "c.id", "values": {"n": "count(*)"}}),
         json!({"algorithm": "summary", "uses": {"c": "around"}, "by": "c.id", "values": {"n": "count(*)"}}),
-        json!({"algorithm": "aggregate", "over": "neighbours", "values": widest}),
+        json!({"algorithm": "aggregate", "values": widest}),
     ];
     let integers = Sample::skewed(2000, 10_000);
     let strings = Sample::skewed(2000, 10_000).renamed(|id| Id::Text(format!("account-{id}")));

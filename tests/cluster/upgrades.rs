@@ -84,14 +84,8 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
         let mut flags = fs::read_to_string(input.join("flags")).unwrap_or_default();
         let graph = graphs.iter().find(|graph| graph.name == snapshot).context("the snapshot is gone")?;
         let batch = input.join("jobs.jsonl");
-        // Earlier releases went over neighbours where rows had been merged, and dropped the rows of self-loops.
-        if graph.edge_columns.is_empty() {
-            let over_neighbours = r#""aggregate", "over": "neighbours", "values""#;
-            fs::write(
-                &batch,
-                fs::read_to_string(&batch)?.replace(r#""aggregate", "values""#, over_neighbours),
-            )?;
-        } else if graph.rows < graph.input_rows() {
+        // Earlier releases dropped the rows of self-loops.
+        if !graph.edge_columns.is_empty() && graph.rows < graph.input_rows() {
             flags += " --edge-where src<>dst";
         }
         let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));

@@ -146,7 +146,7 @@ fn a_result_of_another_snapshot_is_joined_by_id_even_after_that_is_removed() -> 
             json!({"name": "grown", "algorithm": "cc", "uses": uses, "where": "t.out_degree > 2 * y.out_degree AND risk > 0.1"}),
             json!({"name": "apart", "algorithm": "cc", "uses": uses, "where": "p.component <> id"}),
             json!({"name": "groups", "algorithm": "summary", "uses": uses, "by": "p.component", "values": {"n": "sum(y.in_degree)"}}),
-            json!({"name": "moved", "algorithm": "aggregate", "over": "neighbours", "uses": uses, "values": {"n": "sum(other.p.component = self.p.component)"}}),
+            json!({"name": "moved", "algorithm": "aggregate", "uses": uses, "values": {"n": "sum(other.p.component = self.p.component)"}}),
         ];
         for flags in ["--groups 1 --checkpoint-every 1", "--groups 4"] {
             fixture.submit(&new, &jobs)?.words(flags).path("--out", fixture.path(&new)).succeed()?;

@@ -24,8 +24,7 @@ fn every_algorithm() -> Vec<Json> {
         json!({"algorithm": "triangles"}),
         json!({"algorithm": "cycles", "max_length": 4, "members": true}),
         json!({"algorithm": "degree"}),
-        json!({"algorithm": "aggregate", "over": "neighbours", "values": {"around": "avg(other.score)"}}),
-        json!({"algorithm": "aggregate", "values": {"most": "max(other.score)"}}),
+        json!({"algorithm": "aggregate", "values": {"around": "avg(other.score)"}}),
         json!({"algorithm": "summary", "by": "score", "values": {"size": "count(*)"}}),
     ]
 }

@@ -18,8 +18,8 @@ pub struct Aggregate {
     values: Values,
     #[serde(default)]
     direction: Direction,
-    #[serde(default)]
-    over: Over,
+    /// By default it is the rows that the snapshot has, of which there is one for each edge if it keeps no edge column.
+    over: Option<Over>,
 }
 
 impl SharedAlgorithm for Aggregate {
@@ -52,7 +52,7 @@ impl SharedAlgorithm for Aggregate {
                     Direction::In => vec![false],
                     Direction::Both => vec![true, false],
                 },
-                by_neighbour: self.over == Over::Neighbours,
+                by_neighbour: self.over == Some(Over::Neighbours),
                 filter: None,
                 functions: self.values.functions_of(number).to_vec(),
             };
@@ -62,7 +62,7 @@ impl SharedAlgorithm for Aggregate {
     }
 
     fn needs_stored_rows(&self, snapshot_has_edge_columns: bool) -> bool {
-        snapshot_has_edge_columns && self.over == Over::Rows
+        snapshot_has_edge_columns && self.over != Some(Over::Neighbours)
     }
 
     async fn run(jobs: &[Self], graph: &mut Graph) -> Result<()> {
@@ -92,7 +92,7 @@ impl Aggregate {
     /// Runs it with totals of so many words.
     async fn run_in<const WORDS: usize>(&self, graph: &mut Graph) -> Result<()> {
         let Self { values, direction, over } = self;
-        if graph.lacks_rows() && *over == Over::Rows && values.counts_repeats() {
+        if graph.lacks_rows() && *over == Some(Over::Rows) && values.counts_repeats() {
             return Err(Error::Failed(format!(
                 r#"{LACKS_ROWS}, or give "over": "neighbours" to take each once"#
             )));
@@ -127,7 +127,7 @@ impl Aggregate {
                     }),
                 );
             };
-            let totals = graph.gather(*direction, *over, &readings, fold).await?;
+            let totals = graph.gather(*direction, over.unwrap_or_default(), &readings, fold).await?;
             kept.push(values.finish(graph, number, &vertices, &totals).await?);
         }
         let output = values.output(graph, &vertices, &kept, None).await?;

@@ -229,7 +229,7 @@ pub fn crash_during_dependent_search(crash: Crash) -> Result<Option<Tally>> {
 pub fn crash_during_aggregate(crash: Crash) -> Result<Option<Tally>> {
     let value = |power: u32| (format!("v{power}"), json!(format!("sum(other.risk * {power} - self.risk)")));
     let values = serde_json::Value::from_iter((1..=8).map(value));
-    let job = json!({"name": "around", "algorithm": "aggregate", "over": "neighbours", "values": values});
+    let job = json!({"name": "around", "algorithm": "aggregate", "values": values});
     crash_during(&[serde_json::from_value(job)?], crash, None, false)
 }
 
@@ -384,13 +384,13 @@ fn analysis_pools(_: &Spec) -> Result<Pools> {
     let flagged = "risk > 0.9";
     let jobs = [
         json!({"name": "cores", "algorithm": "kcore", "where": "risk > 0.1"}),
-        json!({"name": "", "uses": uses, "algorithm": "aggregate", "over": "neighbours", "values": around, "direction": "both"}),
-        json!({"name": "", "uses": uses, "algorithm": "aggregate", "over": "neighbours", "values": around, "where": "risk * 2 < 1"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "direction": "both"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "where": "risk * 2 < 1"}),
         json!({"name": "", "uses": uses, "algorithm": "summary", "by": "c.core", "values": within}),
         json!({"name": "", "uses": uses, "algorithm": "summary", "by": "c.id", "values": within, "one_row": true}),
         json!({"name": "", "uses": uses, "algorithm": "bfs", "sources_where": flagged, "stop_where": "c.core > 3"}),
         json!({"name": "", "algorithm": "betweenness", "sources": [-1, 1, 2], "missing_sources": "skip"}),
-        json!({"name": "", "uses": uses, "algorithm": "aggregate", "over": "neighbours", "values": around, "edge_where": "src < dst"}),
+        json!({"name": "", "uses": uses, "algorithm": "aggregate", "values": around, "edge_where": "src < dst"}),
         json!({"name": "", "algorithm": "pagerank", "direction": "in", "iterations": 6}),
         json!({"name": "", "algorithm": "pagerank", "direction": "both", "iterations": 6}),
         json!({"name": "", "algorithm": "cycles", "max_length": 4, "members": true, "sources_where": flagged}),

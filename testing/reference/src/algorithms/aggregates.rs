@@ -22,15 +22,13 @@ pub struct Aggregate {
     values: BTreeMap<String, String>,
     #[serde(default)]
     direction: Direction,
-    #[serde(default)]
-    over: Over,
+    over: Option<Over>,
     sources: Option<Vec<Id>>,
 }
 
-#[derive(Default, PartialEq, Deserialize)]
+#[derive(PartialEq, Deserialize)]
 #[serde(rename_all = "lowercase")]
 enum Over {
-    #[default]
     Rows,
     Neighbours,
 }
@@ -52,14 +50,14 @@ pub fn aggregate<'g>(graph: &Subgraph<'g>, used: &Used, parameters: Aggregate) -
             Direction::Both => [passing.at(v, true), passing.at(v, false)].concat(),
             direction => passing.at(v, direction == Direction::Out).to_vec(),
         };
-        if parameters.over == Over::Neighbours {
+        if parameters.over == Some(Over::Neighbours) {
             rows = rows.into_iter().unique_by(|&[_, other, _]| other).collect();
         }
         rows
     };
-    let scope = if parameters.over == Over::Rows { Scope::RowAndEnds } else { Scope::Ends };
+    let scope = if parameters.over == Some(Over::Neighbours) { Scope::Ends } else { Scope::RowAndEnds };
     for text in
-        parameters.values.values().filter(|_| parameters.over == Over::Rows && graph.graph.lacks_rows())
+        parameters.values.values().filter(|_| parameters.over == Some(Over::Rows) && graph.graph.lacks_rows())
     {
         let (_, calls) = Outline::of(graph.graph, used, text, scope)?;
         ensure!(calls.iter().all(|call| ["min", "max"].contains(&&*call.function)), "the rows are not kept");
