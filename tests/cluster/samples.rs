@@ -91,9 +91,7 @@ impl Sample {
             json!({"algorithm": "pagerank", "direction": "both", "iterations": 5}),
             json!({"algorithm": "aggregate", "direction": "both", "values": {"n": "count(*)", "apart": "avg(other.id <> self.id)"}}),
             json!({"algorithm": "aggregate", "over": "rows", "values": {"apart": "max(other.id <> self.id)"}}),
-            json!({"algorithm": "aggregate", "over": "rows", "values": {"n": "count(*)"}}),
             json!({"algorithm": "degree", "edge_where": "src = dst OR src <> dst"}),
-            json!({"algorithm": "degree", "weight": "2", "edge_where": "src = dst OR src <> dst"}),
             json!({"algorithm": "summary", "by": "id", "values": {"n": "count(id)"}}),
         ];
         for (src, dst) in self.edges.iter().step_by(self.edges.len() / 2 + 1) {

@@ -212,6 +212,8 @@ def spoil(column, values, graph):
         return dict(rest)
     if column in ("component", "community", "parent"):
         return values | {v: next(w for w in graph if w != value)}
+    if value is None:
+        return values | {v: 0}
     return values | {v: value + (1 if isinstance(value, int) else 3e-6 * max(value, 1))}
 
 
