@@ -70,6 +70,7 @@ fn check_refused_untouched(cluster: &Path, data: &Path) -> Result<()> {
 /// Checks every stored result against the reference, and then runs the same jobs on the stored snapshots.
 fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
     let jobs: Vec<Json> = cluster.command("jobs").json()?;
+    let graphs: Vec<phantom_api::Graph> = cluster.command("graphs").json()?;
     for input in fs::read_dir(root.join("input"))? {
         let input = input?.path();
         let snapshot = input.file_name().and_then(|name| name.to_str()).context("a snapshot's name")?;
@@ -79,12 +80,18 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
             cluster.download(job["id"].as_u64().context("a job's id")?, &stored.path().join(name))?;
         }
         let fresh = TempDir::new()?;
-        let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));
-        submit.arg(input.join("jobs.jsonl")).path("--out", &fresh).succeed()?;
         // Only input that needs any flags has this file.
-        let flags = fs::read_to_string(input.join("flags")).unwrap_or_default();
+        let mut flags = fs::read_to_string(input.join("flags")).unwrap_or_default();
+        let graph = graphs.iter().find(|graph| graph.name == snapshot).context("the snapshot is gone")?;
+        let batch = input.join("jobs.jsonl");
+        // Earlier releases dropped the rows of self-loops.
+        if !graph.edge_columns.is_empty() && graph.rows < graph.input_rows() {
+            flags += " --edge-where src<>dst";
+        }
+        let submit = cluster.command(&format!("submit {snapshot} --no-sharing"));
+        submit.arg(&batch).path("--out", &fresh).succeed()?;
         for results in [stored, fresh] {
-            let verify = cluster.command("verify").arg(input.join("jobs.jsonl")).path("--results", &results);
+            let verify = cluster.command("verify").arg(&batch).path("--results", &results);
             verify
                 .words(&flags)
                 .path("--edges", input.join("edges.csv"))
@@ -98,8 +105,7 @@ fn check_snapshots_and_results(root: &Path, cluster: &Cluster) -> Result<()> {
             format!("{},{},{},{},{}", row["src"], row["dst"], row["amount"], text("ts"), text("kind"))
         };
         let expected = BTreeSet::from_iter(payments.lines().skip(1).map(str::to_owned));
-        let graphs: Vec<Json> = cluster.command("graphs").json()?;
-        let names = graphs.iter().filter_map(|graph| graph["name"].as_str());
+        let names = graphs.iter().map(|graph| graph.name.as_str());
         for name in names.filter(|name| name.ends_with("window")).chain(["payments"]) {
             let stored: Vec<Json> = cluster.command(&format!("edges {name} --at 0")).json()?;
             let lines = BTreeSet::from_iter(stored.iter().map(line));
@@ -183,12 +189,16 @@ fn every_stored_fixture_is_opened_or_refused_untouched() -> Result<()> {
 }
 
 /// The fixture has the jobs `groups` of `leiden` and `rings` of `cycles` with `members`, from before they gave `label` and `origin`.
+fn start_without_later_columns(root: &Path) -> Result<Cluster> {
+    let archive = Path::new(FIXTURES).join("results-without-label-and-origin.tgz");
+    Command::new("tar", "-x").path("-f", archive).path("-C", root).succeed()?;
+    Cluster::start(BINARY, root.join("cluster"), "")
+}
+
 #[test]
 fn results_that_lack_a_later_column_are_read_and_used_without_it() -> Result<()> {
     let root = TempDir::new()?;
-    let archive = Path::new(FIXTURES).join("results-without-label-and-origin.tgz");
-    Command::new("tar", "-x").path("-f", archive).path("-C", &root).succeed()?;
-    let cluster = Cluster::start(BINARY, root.path().join("cluster"), "")?;
+    let cluster = start_without_later_columns(root.path())?;
     let ask = |words: &str| cluster.command(words).json::<Json>();
     let rows = json!({"groups": {"id": "a", "community": "a"}, "rings": {"id": "a", "length": 3}});
     assert_eq!(ask("vertex g a --batch 1")?["results"], rows);
@@ -200,6 +210,8 @@ fn results_that_lack_a_later_column_are_read_and_used_without_it() -> Result<()>
             let words = format!("result {name} --batch 1 --top {top}");
             assert_eq!(ask(&format!("{words} --with risk"))?[0], row);
             cluster.command(&format!("{words} --by {lacking}")).fail(&["run the job again"])?;
+            // The name is free for a property, though this snapshot has none of it.
+            cluster.command(&format!("{words} --with {lacking}")).fail(&["no ", lacking])?;
         }
     }
     assert_eq!(ask("result rings --batch 1 --path-to a")?.as_array().map(Vec::len), Some(3));

@@ -198,6 +198,16 @@ impl Coordinator {
         Ok(columns.unwrap_or_default())
     }
 
+    /// The same, to be shown `with` some properties. Only a stored result says whether an earlier release gave it the last of those.
+    async fn columns_beside(&self, id: JobId, with: &[String]) -> Result<Arc<[String]>> {
+        let columns = self.columns_of(id).await?;
+        if !columns.last().is_some_and(|last| with.iter().any(|name| name.eq_ignore_ascii_case(last))) {
+            return Ok(columns);
+        }
+        let stored = self.rows(id, RowsRequest { top: Some(1), ..RowsRequest::default() }).await?;
+        Ok(stored.columns.into_iter().skip(1).map(|column| column.name).collect())
+    }
+
     async fn read_tokens<T>(&self, read: impl FnOnce(&Tokens) -> T) -> Result<T> {
         let leadership = self.leadership()?;
         // The nodes may know of a revocation that a restored catalogue has forgotten.
@@ -463,7 +473,7 @@ impl Service for Coordinator {
     }
 
     async fn manifest(&self, id: JobId, with: &[String], user: Option<&str>) -> Result<Manifest> {
-        let columns = self.columns_of(id).await?;
+        let columns = self.columns_beside(id, with).await?;
         self.leadership()?
             .query_within(|view, _| results::manifest(view, id, &columns, with, user), |_| Scope::Ending(id))
             .await
@@ -481,7 +491,7 @@ impl Service for Coordinator {
     }
 
     async fn rows(&self, id: JobId, request: RowsRequest) -> Result<Rows> {
-        let columns = self.columns_of(id).await?;
+        let columns = self.columns_beside(id, &request.with).await?;
         let locate = |view: View, _: &_| {
             let result = results::stored(view, id, &columns, &request.with, request.user.as_deref())?;
             let snapshot = result.snapshot.id;

@@ -86,7 +86,15 @@ pub fn stored(
     let properties = properties(view, record, with, user)?;
     let columns = columns.to_vec();
     let has_chosen_columns = view.algorithms.has_chosen_columns(&job.line.algorithm);
-    Ok(StoredResult { snapshot: record.shape.clone(), output, columns, has_chosen_columns, properties })
+    let first_value = job.line.first_value.as_deref().map(String::from);
+    Ok(StoredResult {
+        snapshot: record.shape.clone(),
+        output,
+        columns,
+        has_chosen_columns,
+        first_value,
+        properties,
+    })
 }
 
 /// The blobs of that. A shard's own would show the ids of all its vertices, so a user who has no grant is given cut ones.
@@ -133,6 +141,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
     Ok(Manifest {
         columns: columns.to_vec(),
         has_chosen_columns: true,
+        first_value: None,
         decimals: BTreeMap::new(),
         rows: answer.rows,
         parts: Vec::new(),
@@ -141,7 +150,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
 }
 
 fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
+    let StoredResult { snapshot, output, columns, has_chosen_columns, first_value, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     let listed = if can_list_chunks(&snapshot, &properties)? { &properties[..] } else { &[] };
     let has_several = properties.len() > 1 && !snapshot.chunks.is_empty();
@@ -214,7 +223,15 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     let fields = Vec::from_iter(properties.iter().map(|&field| snapshot.fields[field].clone()));
     let decimals = decimal::paired(&fields, &properties).filter(|(.., digits)| digits.is_some());
     let decimals = decimals.map(|(field, ..)| (field.name.clone(), field.precision)).collect();
-    Ok(Manifest { columns, has_chosen_columns, decimals, rows: answer.rows, parts, pieces: Vec::new() })
+    Ok(Manifest {
+        columns,
+        has_chosen_columns,
+        first_value,
+        decimals,
+        rows: answer.rows,
+        parts,
+        pieces: Vec::new(),
+    })
 }
 
 /// What a job's result says of its snapshot.
