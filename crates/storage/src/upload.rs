@@ -28,7 +28,7 @@ const MOST_SYNCED: usize = 1 << 14;
 /// How much may be on its way at once, unless the window is widened. A larger blob travels alone.
 const WINDOW_BYTES: usize = 8 << 20;
 const WIDEST_WINDOW: usize = 1 << 30;
-/// However wide the window, no more batches than this are on their way. Each takes a connection and a thread.
+/// However wide the window, no more batches than this are on their way. Each takes a thread at its holder.
 const MOST_BATCHES: usize = 16;
 
 /// Blobs on their way to their holders. Nothing counts as stored until [`Upload::finish`] succeeds.
@@ -69,7 +69,7 @@ impl Upload {
         Self { replicas, epoch, window, window_bytes: Arc::new(WINDOW_BYTES.into()), state: Mutex::default() }
     }
 
-    /// Lets up to `bytes` be on their way at once. One connection does not fill a link, so large blobs must overlap.
+    /// Lets up to `bytes` be on their way at once. One call does not fill a link, so large blobs must overlap.
     pub fn widened_to(self, bytes: u32) -> Self {
         self.widen_by(u64::from(bytes).saturating_sub(self.window_bytes.load(Relaxed) as u64));
         self

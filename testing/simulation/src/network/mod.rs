@@ -32,6 +32,9 @@ type PipeId = usize;
 /// A packet up to this size passes the queue of a limited link, as a connection's turn among the others would let it.
 const SMALL_PACKET: usize = 1500;
 
+/// A connection with a bandwidth of its own takes no more while so many bytes are on their way, as if its socket were full.
+const SEND_BUFFER: usize = 32 << 10;
+
 /// The delays and repeats that the network has even when no fault is injected.
 #[derive(Clone, Copy, Debug)]
 pub struct NetworkModel {
@@ -100,6 +103,7 @@ struct Pipe {
     /// How the stream ended, once that has arrived.
     end: Option<End>,
     waker: Option<Waker>,
+    blocked_writer: Option<Waker>,
     writer_gone: bool,
     reader_gone: bool,
 }
@@ -268,6 +272,13 @@ impl State {
         id
     }
 
+    fn is_full(&self, id: PipeId) -> bool {
+        let bytes =
+            |(_, packet): &(_, Packet)| if let Packet::Data(bytes) = packet { bytes.len() } else { 0 };
+        self.connection_bandwidth.is_some()
+            && self.pipes[&id].in_flight.iter().map(bytes).sum::<usize>() >= SEND_BUFFER
+    }
+
     fn write(&mut self, id: PipeId, bytes: &[u8]) {
         self.sent_bytes += bytes.len() as u64;
         for frame in self.pipe(id).framing.split(bytes) {
@@ -342,6 +353,7 @@ impl State {
             (Packet::Data(_), _) => {}
             (Packet::End(end), _) => pipe.end = pipe.end.or(Some(end)),
         }
-        self.pipe(id).waker.take().into_iter().for_each(Waker::wake);
+        let Pipe { waker, blocked_writer, .. } = self.pipe(id);
+        waker.take().into_iter().chain(blocked_writer.take()).for_each(Waker::wake);
     }
 }

@@ -81,10 +81,14 @@ impl AsyncRead for Reader {
 }
 
 impl AsyncWrite for Writer {
-    fn poll_write(self: Pin<&mut Self>, _: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         let mut network = self.0.lock();
         if network.pipe(self.1).writer_gone || matches!(network.pipe(self.1 ^ 1).end, Some(End::Reset)) {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        }
+        if network.is_full(self.1) {
+            network.pipe(self.1).blocked_writer = Some(context.waker().clone());
+            return Poll::Pending;
         }
         network.write(self.1, bytes);
         Poll::Ready(Ok(bytes.len()))
