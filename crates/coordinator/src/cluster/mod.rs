@@ -146,7 +146,7 @@ pub struct Cluster {
     is_epoch_overdue: bool,
     /// The work for which slow nodes have been taken back.
     needing_slow_nodes: BTreeSet<Need>,
-    told_routes: Option<whereabouts::ToldRoutes>,
+    told_routes: whereabouts::ToldRoutes,
 }
 
 impl Cluster {
@@ -178,7 +178,7 @@ impl Cluster {
             history,
             replication: Replication::default(),
             loads: Loads::new(term, rows.splits),
-            told_routes: None,
+            told_routes: Default::default(),
             passes: Passes::default(),
             parsed: Parsed::default(),
             dependants: Dependants::default(),
@@ -279,6 +279,7 @@ impl Cluster {
         self.record_splits();
         self.review_stall();
         self.consider_bypassing();
+        self.stop_impatient_attempts();
         self.reconcile_standings();
         self.prepare_seats();
         self.review_held_commits();
@@ -318,6 +319,9 @@ impl Cluster {
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
         self.reconcile_standings();
+        if self.members.review_settling() {
+            self.cx.wake_scheduler();
+        }
         self.review_previews();
         // Before the nodes are back, every result would look lost.
         if self.history.is_sound() {

@@ -16,7 +16,7 @@ use crate::ids::{LayoutId, NodeId};
 use crate::placement::Ring;
 use crate::queries::presence::Presence;
 use crate::runs::misfits::{Misfit, Refit};
-use crate::runs::{Layout, memory};
+use crate::runs::{Layout, Work, memory};
 use crate::view::View;
 use crate::{placement, sizing};
 
@@ -115,9 +115,9 @@ pub fn superseded_by(view: View, layout: &Layout) -> Option<LayoutId> {
     idle.find(|other| other.snapshot == layout.snapshot).map(|other| other.id)
 }
 
-/// Whether nodes have joined since a layout was built, so that a new one would leave more room on each.
+/// Whether nodes have joined since a layout was built, so that a new one would leave more room on each, and no more are about to.
 pub fn is_outgrown(view: View, layout: &Layout) -> bool {
-    layout.group.is_outgrown(view.members.ring())
+    layout.group.is_outgrown(view.members.ring()) && !view.members.gathers_returns()
 }
 
 /// How many bytes each of `nodes` would have free if every idle layout but `spared` were dropped.
@@ -173,6 +173,9 @@ fn build(view: View, snapshot: RunId, nodes: &[NodeId], ring: &Ring) -> Verdict 
     }
     if !view.members.are_in_ring(nodes) {
         return wait("a member of its group is silent");
+    }
+    if let Some(reason) = view.runs.rest_of(&Work::Layout(snapshot), view.cx.now()) {
+        return wait(reason);
     }
     if let Some(obstacle) = seats::obstacle_to_building(view, snapshot, nodes) {
         return obstacle.into();
