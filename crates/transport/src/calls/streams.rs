@@ -1,6 +1,6 @@
 //! The streams of one connection: what each has to send, what has come for it, and whose turn it is. It does no I/O.
 //!
-//! Streams take turns by the chunk. Each may have a [`WINDOW`] of bytes that its reader has not taken, so one that is not read
+//! Streams take turns of a [`CHUNK`] of bytes, in however many pieces. Each may have a [`WINDOW`] of bytes that its reader has not taken, so one that is not read
 //! holds up no other. The caller numbers its streams, and sends their first chunks in that order, which is what opens them.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -37,6 +37,8 @@ struct State {
     last_opened: u64,
     /// The streams that have bytes to send and credit for them, in the order of their turns. Some may have closed since.
     turns: VecDeque<u64>,
+    /// How many bytes the first of those has sent in its turn.
+    turn_bytes: usize,
     /// These go before any bytes. There are only a few for each stream.
     urgent: VecDeque<(u64, Frame)>,
     /// A ping or a sign of life that is due.
@@ -87,6 +89,7 @@ impl Streams {
             open: BTreeMap::new(),
             last_opened: 0,
             turns: VecDeque::new(),
+            turn_bytes: 0,
             urgent: VecDeque::new(),
             keep_alive: None,
             delay: Duration::ZERO,
@@ -235,7 +238,11 @@ impl State {
         entry.unsent.pop_front_if(|piece| piece.is_empty());
         entry.in_flight += chunk.len();
         entry.is_known = true;
-        if entry.can_send() {
+        let turn_bytes = std::mem::take(&mut self.turn_bytes) + chunk.len();
+        if entry.can_send() && turn_bytes < CHUNK {
+            self.turn_bytes = turn_bytes;
+            self.turns.push_front(id);
+        } else if entry.can_send() {
             self.turns.push_back(id);
         } else if entry.is_finished && entry.unsent.is_empty() {
             self.open.remove(&id);

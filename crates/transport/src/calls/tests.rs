@@ -282,6 +282,18 @@ async fn a_call_is_held_up_neither_by_bulk_nor_by_a_call_that_is_not_read() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_call_of_many_small_parts_does_not_wait_for_a_turn_of_bulk_after_each() {
+    let (wires, client, address) = Wires::with_echo().await;
+    let (large, small) = (bulk(32 << 20), vec![Bytes::from_static(b"part"); 200]);
+    tokio::select! {
+        _ = client.call_bulk(&address, &Ping, &large) => panic!("the large call has ended first"),
+        answer = client.call_bulk(&address, &Ping, &small) => drop(answer.unwrap()),
+    }
+    let carried: usize = wires.state.lock().trace.iter().map(|&(.., bytes)| bytes).sum();
+    assert!(carried < 1 << 20, "it waited for {carried} bytes");
+}
+
+#[tokio::test(start_paused = true)]
 async fn no_damaged_byte_gives_a_wrong_answer_or_an_endless_wait() {
     let bulk = bulk(40);
     for direction in [OUTWARD, INWARD] {
