@@ -21,7 +21,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Moment, Result, Status};
 use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
-use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
+use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term, heartbeat};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_storage::Note;
@@ -42,6 +42,9 @@ use crate::scheduler::Scheduler;
 use crate::view::View;
 
 const TICK: Duration = Duration::from_millis(100);
+/// A leader that is short of processor time rests for so many times as long as its last tick took, up to a heartbeat's period.
+/// Ticks would otherwise take all that it has, and no node could join.
+const REST_PER_TICK: u32 = 8;
 /// A standby takes over after half a failure timeout. The lead is offered for a whole one, and this much more.
 const OFFER_SLACK: Duration = Duration::from_secs(1);
 /// An offer holds up every write, so those that nobody takes grow rarer.
@@ -333,7 +336,7 @@ impl Leadership {
         Ok(())
     }
 
-    /// Takes in what a session brought. What a node says of itself all the time is left for the next event, a [`TICK`] away at most.
+    /// Takes in what a session brought. What a node says of itself all the time is left for the next event or tick.
     pub fn hear(&self, session: SessionId, report: Report) {
         if matches!(report, Report::Heartbeat(_) | Report::Processor { .. })
             && let mut heartbeats = self.heartbeats.lock()
@@ -464,6 +467,7 @@ impl Leadership {
             let mut offered_until = Instant::now();
             let mut next_offer = offered_until;
             let mut between_offers = self.failure_timeout * STRETCH;
+            let mut rest = TICK;
             while self.state.lock().cluster.check_history().is_ok() {
                 // A leader that is only slow keeps the lead for as long as its nodes wait for it.
                 let trust = self.failure_timeout * STRETCH;
@@ -472,9 +476,11 @@ impl Leadership {
                 } else {
                     trust
                 });
-                sleep(TICK).await;
+                sleep(rest).await;
+                let began = Instant::now();
                 self.act(Cluster::tick);
                 self.supply_keepers(&mut self.state.lock());
+                rest = (began.elapsed() * REST_PER_TICK).min(heartbeat(self.failure_timeout)).max(TICK);
                 if Instant::now() >= next_offer && self.should_offer_lead() {
                     warn!("this leader seems cut off from nodes that it needs, and lets a standby take over");
                     offered_until = Instant::now() + self.failure_timeout + OFFER_SLACK;

@@ -14,6 +14,8 @@ use super::Leadership;
 use crate::cluster::Access;
 
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(500);
+/// To a leader that is behind, all voters seem silent. So it dials no more of them than this for each round's time.
+const LOOKS_A_ROUND: u32 = 16;
 const PATIENCE: Duration = Duration::from_secs(1);
 /// How often a leader whom the nodes follow calls a predecessor that does not answer. One that is cut off loses touch by itself.
 const MOST_CALLS: usize = 200;
@@ -88,11 +90,16 @@ impl Leadership {
         loop {
             let silent = self.state.lock().cluster.history().silent_voters(self.started.elapsed());
             let looks = silent.into_iter().map(|(node, address)| async move {
-                if network.finds_stopped(&address, PATIENCE).await {
+                let is_stopped = network.finds_stopped(&address, PATIENCE).await;
+                if is_stopped {
                     self.act(|cluster| cluster.note_stopped(&node));
                 }
+                u32::from(!is_stopped)
             });
-            tokio::join!(join_all(looks), sleep(BETWEEN_ROUNDS));
+            let (running, ()) = tokio::join!(join_all(looks), sleep(BETWEEN_ROUNDS));
+            for _ in 0..running.iter().sum::<u32>() / LOOKS_A_ROUND {
+                sleep(BETWEEN_ROUNDS).await;
+            }
         }
     }
 }
