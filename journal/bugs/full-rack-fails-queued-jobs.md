@@ -10,6 +10,6 @@
 
 **Test.** `a_full_rack_fails_no_job_that_the_other_has_room_for` in `crates/coordinator/src/cluster/tests/sitting_out.rs`.
 
-**Cost.** That bug is open again.
+**Cost.** That bug was open again, until its bound was kept to new work.
 
 **Attempt to break it.** None yet.

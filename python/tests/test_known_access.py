@@ -109,7 +109,6 @@ def test_a_narrow_load_like_a_wide_one_keeps_to_its_quota(
     assert stored_bytes(user) <= quota
 
 
-@known_issue("one-result-passes-quota")
 def test_one_result_does_not_take_many_times_the_quota(
     cluster: phantom.Cluster, user: phantom.Cluster, name: str
 ) -> None:

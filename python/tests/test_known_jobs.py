@@ -142,7 +142,6 @@ def test_leiden_starts_from_communities_that_are_named_by_strings(
         assert column(graph.leiden(uses={"y": earlier}, start="y.community"), "community") == list("aaaxxx")
 
 
-@known_issue("estimate-ignores-text-in-rows")
 def test_rows_with_long_text_fit_the_estimated_memory(tmp_path: Path) -> None:
     count = 70_000
     payments = {"src": [0] * count, "dst": [1] * count, "ts": list(range(count))}

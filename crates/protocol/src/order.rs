@@ -257,6 +257,8 @@ pub struct Pass {
     pub breadth: usize,
     /// The memory that it was promised on each node.
     pub memory: u64,
+    /// The most bytes that a result of `rows` may have, if a quota bounds them.
+    pub allowance: Option<u64>,
     /// What the layout's fullest node holds.
     pub census: Census,
     /// Supersteps between checkpoints, unless the interval is to adapt.

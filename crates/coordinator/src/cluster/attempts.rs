@@ -225,6 +225,8 @@ impl Cluster {
             )),
         };
         let census = layout.censuses.most;
+        let of_rows = pass.jobs().map(|job| &self.tables.jobs[job].line).filter(|it| it.algorithm == "rows");
+        let allowance = users::result_allowance(self.view(), of_rows);
         let order = |run, _, routes| {
             let order = protocol::Pass {
                 layout: grant.layout.0,
@@ -234,6 +236,7 @@ impl Cluster {
                 width: grant.width,
                 breadth: grant.breadth,
                 memory: grant.bytes,
+                allowance,
                 census,
                 checkpoint_every: options.checkpoint_every,
                 sharing: options.sharing,

@@ -180,7 +180,7 @@ impl Cluster {
     /// result's size is known only when it exists, and one batch could otherwise fill any disk.
     pub(super) fn enforce_storage_quotas(&mut self) {
         for user in self.tables.jobs.take_users_with_new_results() {
-            let Err(refusal) = users::allow_storage(self.view(), &user, 0) else { continue };
+            let Err(refusal) = users::allow_queued_jobs(self.view(), &user) else { continue };
             let in_passes: BTreeSet<_> = self.passes.iter().flat_map(|pass| pass.jobs()).collect();
             let own = self.tables.jobs.open().filter(|job| job.line.user.as_ref() == Some(&user));
             let unstarted: Vec<_> = own.map(|job| job.id).filter(|id| !in_passes.contains(id)).collect();

@@ -56,6 +56,22 @@ impl Roster {
         Some((bytes / heard.len() as u64).saturating_mul(nodes as u64))
     }
 
+    /// The room on the disks of all racks but the roomiest, if there are several and all their nodes have said. A machine that has no
+    /// label is a rack of its own, and a disk that racks share counts for each.
+    pub fn free_bytes_outside_any_rack(&self) -> Option<u64> {
+        let mut racks = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for Node { process, free_space, .. } in self.storing() {
+            let (host, free) = free_space.as_ref()?;
+            let disks = racks.entry(process.rack.as_ref().ok_or(&process.machine)).or_default();
+            disks.insert((host, free.device), free.bytes);
+        }
+        let mut rooms =
+            Vec::from_iter(racks.values().map(|it| it.values().copied().fold(0, u64::saturating_add)));
+        rooms.sort();
+        rooms.pop();
+        rooms.into_iter().reduce(u64::saturating_add)
+    }
+
     /// The nodes that take copies. Those that are up come last, since the last word on a shared disk counts.
     fn storing(&self) -> Vec<&Node> {
         let nodes = self.iter().map(|(_, node)| node);

@@ -30,7 +30,7 @@ pub fn quota(view: View, user: Option<&str>) -> Quota {
     let mut quota = view.tables.jobs.quotas().of(user);
     quota.used.extend(user.map(|user| (Resource::Snapshots, snapshots_of(view, user, None))));
     quota.used.extend(user.map(|user| (Resource::StoredBytes, stored_bytes(view, user, None))));
-    quota.limits.insert(Resource::StoredBytes, storage_limit(view, user));
+    quota.limits.insert(Resource::StoredBytes, storage_limit(view, user, room));
     quota
 }
 
@@ -106,7 +106,8 @@ pub fn allowance(view: View, user: &str, Load { source, splits, room_at_start, .
     let others = stored_bytes(view, user, None).saturating_sub(source.bytes());
     let follows_room = quotas.chosen_limit(Some(user), Resource::StoredBytes).is_none();
     // What earlier attempts have left on the disks counts as taken, and must not lower the limit as well.
-    let limit = storage_limit(view, Some(user)).max(room_at_start.filter(|_| follows_room).unwrap_or(0));
+    let limit =
+        storage_limit(view, Some(user), room).max(room_at_start.filter(|_| follows_room).unwrap_or(0));
     let left = limit.saturating_sub(others);
     // The default limit falls by as much as the load stores, so the two meet half way.
     let on_disk = if follows_room { left / 2 } else { left };
@@ -120,34 +121,59 @@ pub fn allowance(view: View, user: &str, Load { source, splits, room_at_start, .
     }
 }
 
+/// The most bytes that the one result of these jobs may have, if the operator has chosen a limit for all their users. The default
+/// limit falls whenever a disk is briefly full, which must fail no job.
+pub fn result_allowance<'a>(view: View, lines: impl Iterator<Item = &'a JobLine>) -> Option<u64> {
+    /// Every shard has a few bytes, whatever its rows.
+    const LEAST: u64 = 1 << 20;
+    let left = |line: &JobLine| {
+        let user = line.user.as_deref()?;
+        let limit = view.tables.jobs.quotas().chosen_limit(Some(user), Resource::StoredBytes)?;
+        Some(limit.saturating_sub(stored_bytes(view, user, None)).max(LEAST))
+    };
+    lines.map(left).collect::<Option<Vec<_>>>()?.into_iter().max()
+}
+
 /// Refuses to queue jobs for any user who stores more than they may.
 pub fn allow_results<'a>(view: View, lines: impl IntoIterator<Item = &'a JobLine>) -> Result<()> {
     let users: BTreeSet<_> = lines.into_iter().filter_map(|line| line.user.as_deref()).collect();
-    users.into_iter().try_for_each(|user| allow_storage(view, user, 0))
+    users.into_iter().try_for_each(|user| allow_in_all(view, user, stored_bytes(view, user, None)))
 }
 
-/// Fails if so many more bytes would take a user over their limit on what they store.
-pub fn allow_storage(view: View, user: &str, bytes: u64) -> Result<()> {
-    allow_in_all(view, user, stored_bytes(view, user, None).saturating_add(bytes))
+/// Fails if a user stores so much that even the jobs which have been accepted must not run. A rack that is full is no reason for that.
+pub fn allow_queued_jobs(view: View, user: &str) -> Result<()> {
+    allow_within(user, stored_bytes(view, user, None), || storage_limit(view, Some(user), room_in_all_racks))
 }
 
 fn allow_in_all(view: View, user: &str, wanted: u64) -> Result<()> {
+    allow_within(user, wanted, || storage_limit(view, Some(user), room))
+}
+
+fn allow_within(user: &str, wanted: u64, limit: impl FnOnce() -> u64) -> Result<()> {
     if wanted == 0 {
         return Ok(());
     }
-    let limit = storage_limit(view, Some(user));
+    let limit = limit();
     if wanted > limit { Err(Resource::StoredBytes.refusal(user, wanted, limit)) } else { Ok(()) }
 }
 
 /// Unless the operator has chosen a limit, a user may store as much as the disks still have room for. One user can
 /// thus fill half of them, and each further one half of the rest. This is the dynamic threshold of Choudhury and Hahne.
-fn storage_limit(view: View, user: Option<&str>) -> u64 {
+fn storage_limit(view: View, user: Option<&str>, room: fn(View) -> Option<u64>) -> u64 {
     let chosen = view.tables.jobs.quotas().chosen_limit(user, Resource::StoredBytes);
     chosen.or_else(|| room(view)).unwrap_or(Resource::StoredBytes.default_limit())
 }
 
-/// How much more the disks can take in as many copies as are kept, if that is known.
+/// How much more the disks can take in as many copies as are kept, if that is known. One copy lies outside any rack, but a full rack
+/// leaves everyone a little.
 pub fn room(view: View) -> Option<u64> {
+    const LEAST_SHARE: u64 = 32;
+    let in_all = room_in_all_racks(view)?;
+    let outside = view.members.roster().free_bytes_outside_any_rack().filter(|_| view.members.copies() > 1);
+    Some(outside.map_or(in_all, |outside| outside.clamp(in_all / LEAST_SHARE, in_all)))
+}
+
+fn room_in_all_racks(view: View) -> Option<u64> {
     view.members.roster().free_disk_bytes().map(|bytes| bytes / view.members.copies() as u64)
 }
 

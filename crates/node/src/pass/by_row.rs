@@ -53,8 +53,14 @@ pub async fn run(
         }
     };
     let gauge = is_first.then(|| gauges::report_busy(run));
-    let asked =
-        Asked { job, rows: &rows, in_graph: input.selection.as_deref().map(Vec::as_slice), memory, progress };
+    let asked = Asked {
+        job,
+        rows: &rows,
+        in_graph: input.selection.as_deref().map(Vec::as_slice),
+        memory,
+        allowance: order.allowance,
+        progress,
+    };
     let outcome = match input.failure.clone() {
         Some(reason) => Err(Error::Input(reason).into()),
         None => row_result::compute(&reader, &mut rounds, asked).await,

@@ -18,6 +18,8 @@ mod stored;
 mod sweep;
 mod vertices;
 
+use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use parking_lot::Mutex;
@@ -33,7 +35,7 @@ use phantom_protocol::Fault;
 use self::bins::Bins;
 use self::frames::Replies;
 pub use self::stored::StoredRows;
-use self::sweep::{Batch, Sweeper};
+use self::sweep::{Picked, Sweeper};
 use self::vertices::{IN_GRAPH, Vertices};
 use crate::row_reader::RowReader;
 
@@ -63,8 +65,20 @@ pub struct Asked<'a> {
     /// For each of this node's shards, the vertices that pass the job's `where`, if it has one.
     pub in_graph: Option<&'a [Bitmap]>,
     pub memory: RowsMemory,
+    /// The most bytes that the result may have, on all nodes together.
+    pub allowance: Option<u64>,
     /// Is told of the end of each wave.
     pub progress: &'a (dyn Fn() + Sync),
+}
+
+impl Asked<'_> {
+    fn allow(&self, bytes: u64) -> Result<(), Error> {
+        let Some(most) = self.allowance.filter(|&most| bytes > most) else { return Ok(()) };
+        Err(Error::Input(format!(
+            "its result would take more than the {most} bytes that are left of the quota `stored_bytes`; select fewer rows, \
+             remove old jobs or snapshots with `phantom rm`, or ask the operator to raise the quota"
+        )))
+    }
 }
 
 /// For each chunk, some of its rows.
@@ -95,7 +109,10 @@ pub async fn compute(
     if plan.time.is_some() {
         let bins = Bins::new(sweeper, rounds, plan, &facts, waiting, asked.memory.page).await?;
         let names = plan.columns_of_arguments().chain(plan.time.iter().map(|time| &time.name));
-        let send = |batch: Batch, outbox: &Outbox| bins.send(&batch, &selected[batch.chunk], outbox);
+        let send = |picked: Picked, outbox: &Outbox| {
+            let batch = picked.whole();
+            bins.send(&batch, &selected[batch.chunk], outbox)
+        };
         sweeper.run(rounds, &facts, names, true, send, |message| bins.receive(message)).await?;
         drop(facts);
         let pages = bins.cut(rounds).await?;
@@ -104,16 +121,27 @@ pub async fn compute(
     }
 
     let stored = StoredRows::new(reader)?;
-    let evaluate = |batch: Batch, _: &Outbox| {
-        let cells = replies.take(batch.chunk, batch.rows.len())?;
-        let rows =
-            plan.result(batch.rows.len(), |name| &batch.columns[name], &cells).map_err(Error::Input)?;
-        stored.add(sweeper.chunks[batch.chunk].local_shard, batch.chunk, &rows)
+    let evaluate = |picked: Picked, _: &Outbox| {
+        let chunk = picked.own.chunk;
+        let cells = replies.take(chunk, picked.own.rows.len())?;
+        picked.slices().try_for_each(|(rows, columns)| {
+            let of_frame = |calls: &Vec<Vec<_>>| calls.iter().map(|it| it[rows.clone()].to_vec()).collect();
+            let part =
+                (rows.len() < picked.own.rows.len()).then(|| Vec::from_iter(cells.iter().map(of_frame)));
+            let batch = plan.result(rows.len(), |name| &columns[name], part.as_ref().unwrap_or(&cells));
+            stored.add(
+                sweeper.chunks[chunk].local_shard,
+                (chunk, rows.start),
+                &batch.map_err(Error::Input)?,
+            )?;
+            asked.allow(stored.bytes())
+        })
     };
     sweeper.run(rounds, &selected, plan.columns_of_result(), true, evaluate, no_message).await?;
     stored.give_types(plan)?;
     // The others may yet fail.
-    rounds.reduce(()).await?;
+    let Sums(bytes) = rounds.reduce(Sums(vec![stored.bytes()])).await?;
+    asked.allow(bytes.iter().sum())?;
     Ok(stored)
 }
 
@@ -131,10 +159,9 @@ async fn select(
     let all = Vec::from_iter(sweeper.chunks.iter().map(|chunk| Bitmap::ones(chunk.rows())));
     let found = Mutex::new([all.clone(), all.clone()]);
     let seen = SeenTimes::default();
-    let sift = |batch: Batch, _: &Outbox| {
-        let column = |name: &str| &batch.columns[name];
-        let in_graph =
-            if has_where { Vertices::both_in_graph(column) } else { Bitmap::ones(batch.rows.len()) };
+    let sift_slice = |(rows, columns): (Range<usize>, BTreeMap<String, Column>)| {
+        let column = |name: &str| &columns[name];
+        let in_graph = if has_where { Vertices::both_in_graph(column) } else { Bitmap::ones(rows.len()) };
         let [mut facts, selected] = plan.sift(&in_graph, column).map_err(Error::Input)?;
         if let Some(time) = &plan.time {
             let times = column(&time.name);
@@ -146,8 +173,17 @@ async fn select(
                 .fold(facts, |all, known| all.intersection(&known.inner().clone().into()));
             seen.note(times, &facts, &selected);
         }
-        let mut found = found.lock();
-        [found[0][batch.chunk], found[1][batch.chunk]] = [selected, facts];
+        Ok([selected, facts])
+    };
+    let sift = |picked: Picked, _: &Outbox| {
+        let slices = picked.slices().map(sift_slice).collect::<Result<Vec<_>, Error>>()?;
+        for kind in 0..2 {
+            let whole = match &slices[..] {
+                [only] => only[kind].clone(),
+                _ => slices.iter().flat_map(|slice| slice[kind].as_arrow()).collect(),
+            };
+            found.lock()[kind][picked.own.chunk] = whole;
+        }
         Ok(())
     };
     let of_ends = IN_GRAPH.map(str::to_owned);
@@ -163,7 +199,8 @@ async fn select(
     }
     let first = plan.frames.iter().map(|frame| frame.start((0, earliest)).1).min().unwrap_or(earliest);
     let narrowed = Mutex::new(facts.clone());
-    let narrow = |batch: Batch, _: &Outbox| {
+    let narrow = |picked: Picked, _: &Outbox| {
+        let batch = picked.whole();
         let mut words = vec![0u64; facts[batch.chunk].words().len()];
         for (&row, time) in batch.rows.iter().zip(times_in(&batch.columns[&time.name])) {
             words[row as usize / 64] |= u64::from((first..=latest).contains(&time)) << (row % 64);

@@ -25,8 +25,8 @@ const PIECE_BYTES: u64 = 2 << 20;
 
 pub struct StoredRows {
     file: Arc<Spill>,
-    /// For each local shard, the batch of each chunk that has one.
-    batches: Vec<Mutex<BTreeMap<usize, Extent>>>,
+    /// For each local shard, its batches, by their chunk and their first row there.
+    batches: Vec<Mutex<BTreeMap<(usize, usize), Extent>>>,
     rows: AtomicU64,
 }
 
@@ -36,11 +36,20 @@ impl StoredRows {
         Ok(Self { file: reader.node.store.scratch().create()?.into(), batches, rows: AtomicU64::new(0) })
     }
 
-    pub(super) fn add(&self, local_shard: usize, chunk: usize, batch: &RowBatch) -> Result<(), Error> {
+    pub(super) fn add(
+        &self,
+        local_shard: usize,
+        place: (usize, usize),
+        batch: &RowBatch,
+    ) -> Result<(), Error> {
         let extent = self.file.append(&with_room(batch.plain_bytes(), || batch.encode()))?;
-        self.batches[local_shard].lock().insert(chunk, extent);
+        self.batches[local_shard].lock().insert(place, extent);
         self.rows.fetch_add(batch.rows as u64, Relaxed);
         Ok(())
+    }
+
+    pub(super) fn bytes(&self) -> u64 {
+        self.file.size()
     }
 
     /// Gives each shard that has no rows a batch without any, which says what types its file has.
@@ -50,7 +59,11 @@ impl StoredRows {
         );
         let cells = Vec::from_iter(plan.frames.iter().map(|frame| frame.empty_cells(0)));
         for local_shard in (0..self.batches.len()).filter(|&shard| self.batches[shard].lock().is_empty()) {
-            self.add(local_shard, 0, &plan.result(0, |name| &columns[name], &cells).map_err(Error::Input)?)?;
+            self.add(
+                local_shard,
+                (0, 0),
+                &plan.result(0, |name| &columns[name], &cells).map_err(Error::Input)?,
+            )?;
         }
         Ok(())
     }
@@ -78,7 +91,7 @@ impl StoredRows {
         for (local_shard, route) in routes.iter().enumerate() {
             pieces[route.shard as usize] = self.pieces(local_shard).len() as u32;
         }
-        Answer { rows: self.rows.load(Relaxed), bytes: self.file.size(), pieces, ..Answer::default() }
+        Answer { rows: self.rows.load(Relaxed), bytes: self.bytes(), pieces, ..Answer::default() }
     }
 
     /// Returns once every piece is fsynced at all its replicas.

@@ -31,7 +31,50 @@ pub struct Sweeper<'a> {
     progress: &'a (dyn Fn() + Sync),
 }
 
-/// The picked rows of one chunk.
+/// A slice ends with the row that takes the text of its ends to so many bytes.
+const SLICE_BYTES: usize = 1 << 20;
+
+/// The picked rows of one chunk. Many may name one vertex with a long text, so they have yet to be given their ends' columns.
+pub struct Picked<'a> {
+    /// It has only the columns of the rows themselves.
+    pub own: Batch<'a>,
+    /// Each name of an end's column, that column of some vertices, and each row's place among those.
+    of_ends: Vec<(String, Column, Vec<u32>)>,
+}
+
+impl<'a> Picked<'a> {
+    pub fn whole(self) -> Batch<'a> {
+        Batch { columns: self.columns(0..self.own.rows.len()), ..self.own }
+    }
+
+    /// Runs of its rows whose ends have little text, each with its columns.
+    pub fn slices(&self) -> impl Iterator<Item = (Range<usize>, BTreeMap<String, Column>)> {
+        let texts =
+            self.of_ends.iter().filter_map(|(_, column, places)| Some((column.string_parts()?.0, places)));
+        let texts = Vec::from_iter(texts);
+        let rows = self.own.rows.len();
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let first = (next < rows).then_some(next)?;
+            let mut bytes = 0;
+            while next < rows && bytes < SLICE_BYTES {
+                bytes += texts.iter().map(|(offsets, places)| length(offsets, places[next])).sum::<usize>();
+                next += 1;
+            }
+            Some((first..next, self.columns(first..next)))
+        })
+    }
+
+    fn columns(&self, rows: Range<usize>) -> BTreeMap<String, Column> {
+        let own = self.own.columns.iter().map(|(name, it)| (name.clone(), it.slice(rows.start, rows.len())));
+        let of_end = |(name, all, places): &(String, Column, Vec<u32>)| {
+            (name.clone(), take(all, places[rows.clone()].to_vec()))
+        };
+        own.chain(self.of_ends.iter().map(of_end)).collect()
+    }
+}
+
+/// The same rows, with their columns.
 pub struct Batch<'a> {
     /// The chunk's position among this node's.
     pub chunk: usize,
@@ -72,11 +115,13 @@ fn distinct(indices: &[u32]) -> Vec<u32> {
     distinct
 }
 
+fn length(offsets: &[i64], row: u32) -> usize {
+    (offsets[row as usize + 1] - offsets[row as usize]) as usize
+}
+
 /// Many rows may name one long string, so the room for those is asked for first.
 fn take(column: &Column, rows: Vec<u32>) -> Column {
-    let length = |offsets: &[i64], row: usize| (offsets[row + 1] - offsets[row]) as usize;
-    let text =
-        column.string_parts().map(|(offsets, _)| rows.iter().map(|&row| length(offsets, row as usize)).sum());
+    let text = column.string_parts().map(|(offsets, _)| rows.iter().map(|&row| length(offsets, row)).sum());
     with_room(text.unwrap_or(0), || column.take_rows(&rows.into()))
 }
 
@@ -105,7 +150,7 @@ impl<'a> Sweeper<'a> {
         picks: &[Bitmap],
         names: impl Iterator<Item = &'n String> + Send,
         wants_ends: bool,
-        visit: impl Fn(Batch, &Outbox) -> Result<(), Error> + Sync,
+        visit: impl Fn(Picked, &Outbox) -> Result<(), Error> + Sync,
         receive: impl Fn(&mut FrameReader) -> Result<(), Error> + Sync,
     ) -> Result<(), Halt> {
         let mut of_edges = BTreeSet::new();
@@ -139,9 +184,9 @@ impl<'a> Sweeper<'a> {
             }
             let show = |task: usize, outbox: &Outbox| {
                 let open = &wave[task];
-                let mut columns = self.columns_of_edges(open, &picks[open.chunk])?;
-                columns.extend(self.columns_of_ends(open, &of_ends));
-                visit(Batch { chunk: open.chunk, rows: &open.rows, ends: &open.ends, columns }, outbox)
+                let columns = self.columns_of_edges(open, &picks[open.chunk])?;
+                let own = Batch { chunk: open.chunk, rows: &open.rows, ends: &open.ends, columns };
+                visit(Picked { own, of_ends: self.columns_of_ends(open, &of_ends) }, outbox)
             };
             rounds.exchange(wave.len(), (), show, |_, message| receive(message)).await?;
             (self.progress)();
@@ -251,7 +296,7 @@ impl<'a> Sweeper<'a> {
         &self,
         open: &Open,
         wanted: &BTreeMap<&str, BTreeMap<&str, usize>>,
-    ) -> Vec<(String, Column)> {
+    ) -> Vec<(String, Column, Vec<u32>)> {
         if wanted.is_empty() {
             return Vec::new();
         }
@@ -283,7 +328,7 @@ impl<'a> Sweeper<'a> {
             let all =
                 with_room(parts.iter().map(Column::memory).sum(), || Column::concat(parts[0].kind(), &parts));
             columns
-                .extend(ends.iter().map(|(&name, &end)| (name.to_owned(), take(&all, places[end].clone()))));
+                .extend(ends.iter().map(|(&name, &end)| (name.to_owned(), all.clone(), places[end].clone())));
         }
         columns
     }

@@ -190,3 +190,19 @@ fn a_tag_that_every_object_may_have_is_no_version() {
     let digest = "\"900150983cd24fb0d6963f7d28e17f72\"";
     assert_eq!(version_on(digest, 1), digest);
 }
+
+#[test]
+fn a_completion_that_finds_no_upload_is_an_outage_in_every_store() {
+    for (cloud, code, is_outage) in [
+        (Cloud::S3, "NoSuchUpload", true),
+        (Cloud::Google, "NoSuchUpload", true),
+        (Cloud::Azure, "InvalidBlockList", true),
+        (Cloud::S3, "NoSuchBucket", false),
+        (Cloud::S3, "AccessDenied", false),
+    ] {
+        let source = format!("<Error><Code>{code}</Code></Error>").into();
+        let error = explain(cloud)(object_store::Error::Generic { store: "test", source });
+        assert_eq!(Outage::behind(&error), None, "{code}");
+        assert_eq!(Outage::behind(&of_completion(error)).is_some(), is_outage, "{code}");
+    }
+}

@@ -113,9 +113,7 @@ fn the_last_machine_of_a_rack_sits_out_only_for_several_cuts_and_keeps_its_copie
     }
 }
 
-/// An open bug: see `journal/bugs/default-quota-counts-one-racks-room.md`.
 #[test]
-#[should_panic = "one rack can be filled"]
 fn the_default_quota_counts_no_room_that_only_one_rack_has() {
     for (rooms, room) in [([10, 10, 500, 500], 20), ([10, 500, 10, 500], 510)] {
         let mut rig = Rig::new(4, None);
