@@ -1,10 +1,14 @@
 //! Finds out whether a server's copies can be trusted, before a turn in an object store touches the earlier table.
 //!
 //! Only each copy's footer is read back, since an export's bytes must not all pass through one machine. But some servers spoil only
-//! large objects, so the largest file is a [`Sample`], whose copies are read back whole.
+//! large objects, so the largest file is a [`Sample`], whose copies are compared with it.
 
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::time::{Duration, Instant};
 use std::{fs, io};
 
+use bytes::Bytes;
 use phantom_store::objects::Upload;
 use phantom_store::{Entry, Outage, Place, if_there};
 
@@ -14,14 +18,41 @@ use crate::traces::needs_claims;
 
 /// A smaller file is mostly its footer, or is copied as that is.
 const SMALLEST_SAMPLE: u64 = 64 << 10;
-const READ_AT_ONCE: u64 = 4 << 20;
+/// A copy is compared in blocks of so many bytes. After the first two that goes on only for so long, or a slow link would take
+/// longer to check a file than to write it.
+const BLOCK: u64 = 1 << 20;
+const LONGEST_COMPARISON: Duration = Duration::from_secs(5);
 
 /// The largest of a table's new files.
 pub struct Sample {
     /// What the turn calls its copy. It has none of a file that is too large to be copied.
     in_turn: Option<String>,
     pub final_name: String,
-    hash: blake3::Hash,
+    original: Original,
+}
+
+enum Original {
+    Local(fs::File),
+    Stored(Place, Entry),
+}
+
+impl Original {
+    fn len(&self) -> io::Result<u64> {
+        match self {
+            Self::Local(file) => Ok(file.metadata()?.len()),
+            Self::Stored(_, entry) => Ok(entry.len),
+        }
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        match self {
+            Self::Local(file) => {
+                let mut bytes = vec![0; (range.end - range.start) as usize];
+                file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
+            }
+            Self::Stored(place, entry) => place.read(entry, range),
+        }
+    }
 }
 
 impl Sample {
@@ -34,17 +65,34 @@ impl Sample {
             return Ok(None);
         }
         let (source, final_name) = &change.new[largest.as_ref().and_then(number).unwrap_or(0)];
-        let hash = match source {
-            Source::Beside(name) => hash_of(&turn.place, name)?,
-            Source::Elsewhere(place, name) => hash_of(place, name)?,
-            Source::Local(path) => blake3::Hasher::new().update_reader(fs::File::open(path)?)?.finalize(),
+        let original = match source {
+            Source::Beside(name) => Original::Stored(turn.place.clone(), find(&turn.place, name)?),
+            Source::Elsewhere(place, name) => Original::Stored(place.clone(), find(place, name)?),
+            Source::Local(path) => Original::Local(fs::File::open(path)?),
         };
-        Ok(Some(Self { in_turn: largest.map(|entry| entry.name), final_name: final_name.clone(), hash }))
+        Ok(Some(Self { in_turn: largest.map(|entry| entry.name), final_name: final_name.clone(), original }))
     }
 
-    /// Whether the object `name` has other bytes than this file.
+    /// Whether the object `name` is seen to have other bytes than this file.
     pub fn differs_from(&self, place: &Place, name: &str) -> io::Result<bool> {
-        Ok(hash_of(place, name)? != self.hash)
+        let copy = find(place, name)?;
+        if copy.len != self.original.len()? {
+            return Ok(true);
+        }
+        // The last block has the footer, and any first few of the others lie all over the file.
+        let mut blocks = Vec::from_iter(0..copy.len.div_ceil(BLOCK));
+        blocks.sort_by_key(|&block| ((block + 1) * BLOCK < copy.len, block.reverse_bits()));
+        let began_at = Instant::now();
+        for (compared, block) in blocks.into_iter().enumerate() {
+            if compared >= 2 && began_at.elapsed() > LONGEST_COMPARISON {
+                break;
+            }
+            let range = block * BLOCK..copy.len.min((block + 1) * BLOCK);
+            if place.read(&copy, range.clone())? != self.original.read(range)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     /// Copies the file within its `turn` as it would be copied out of that, and says whether this has changed it.
@@ -58,14 +106,8 @@ impl Sample {
     }
 }
 
-fn hash_of(place: &Place, name: &str) -> io::Result<blake3::Hash> {
-    let entry =
-        place.entries()?.into_iter().find(|entry| entry.name == name).ok_or(io::ErrorKind::NotFound)?;
-    let mut hasher = blake3::Hasher::new();
-    for start in (0..entry.len).step_by(READ_AT_ONCE as usize) {
-        hasher.update(&place.read(&entry, start..entry.len.min(start + READ_AT_ONCE))?);
-    }
-    Ok(hasher.finalize())
+fn find(place: &Place, name: &str) -> io::Result<Entry> {
+    Ok(place.entries()?.into_iter().find(|entry| entry.name == name).ok_or(io::ErrorKind::NotFound)?)
 }
 
 /// Whether any of the new table's files in a `turn` has lost its footer on the way there.
