@@ -20,3 +20,6 @@ its receipt cannot be told from the operator's.
 The reproduction restarts one machine of two, for which [a leader now waits](embedded-old-copy-forgets-writes.md). With `catalogue accept-loss` at that point it holds.
 
 **Attempt to break it.** None yet.
+
+**Why the rest stays.** 32410fc1 and every later build mark such a batch at the first upgrade. So only a catalogue that an unreleased build before that upgraded is left, and there the batch's record has the same bytes as one
+that the operator submitted for that user. Putting all of those under grants would fail the reruns of every night that the operator submits with `user`.
