@@ -179,7 +179,7 @@ fn a_job_that_panics_when_it_is_planned_fails_alone() -> Result<()> {
         ["fault in check", "fault in sweeps", "fault in run", "done", "done", "done", "done", "done"];
     fixture.run_batch("submit g --wait", &jobs)?;
     fixture.check_outcomes(&outcomes)?;
-    fixture.cluster.command("rerun --batch 1").succeed()?;
+    fixture.cluster.command("rerun --batch 1").fail(&["3 of 3 jobs were refused"])?;
     fixture.check_outcomes(&outcomes)?;
     let refusal = fixture.run_batch("estimate g --jobs", &[("panics_in_run", "")])?;
     ensure!(refusal.contains("fault in run"), "{refusal}");
