@@ -308,6 +308,9 @@ The copy lets a call allocate its own parts, so that they are charged to its wor
 The simulation found one bug of the lasting connection. One that a stale address had led to another node was refused for ever, even once the address was right. A refusal now retires it.
 Two of its scenarios waited for idle connections to expire, and now break them.
 
+It also showed that a call got one part for each turn, however small. So a topology of many small blobs waited behind the vertex table, and jobs seldom began before their load ended: 9 crashes fell between the two, in 150 seeds.
+A turn is now 64 KiB in any number of parts, which gives 31. A simulated connection with a bandwidth of its own also got a send buffer, without which no call can overtake another. That alone was not enough.
+
 ### What remains
 
 1. Checksums and TLS of all calls run on the sockets' thread, where a driver used to do its own. That may delay supersteps, and one peer's bulk has one core and one TCP flow. Neither is measured, nor is the window on a long link.
