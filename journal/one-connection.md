@@ -150,6 +150,8 @@ A node that stays busy is slow, and [is borne until it has cost its price](patie
 
 ## 6. All-to-all work is a run
 
+**This part was built in another way:** as [relays under the pulls](wide-tables.md#relays), with [a bounded shelf](bugs/wide-columns-outgrow-scratch.md) and [an exchange for names](bugs/naming-ids-costs-the-graph.md), and with no run.
+
 We [chose pulls over a run](wide-tables.md) because every reader would need a way to wait for it, and its output would need repair. Both objections go if the run stays below `Reshaping::chunk` and commits nothing.
 
 ```rust

@@ -37,6 +37,25 @@ A large shard takes a larger window, so that those answers are all its rows, and
 On one host that changes nothing, since handshakes are nearly all of the cost there. The first filter on 32 nodes of 8 threads with TLS dialled 5,657 times before and 5,331 after, and took 36 core-seconds
 both times. Dialling each peer one connection at a time should halve that, but a call would then wait behind another's silent handshake. It was not built.
 
+## Relays
+
+On 1,000 nodes the pulls did not end, even on shared connections. [The design](one-connection.md#6-all-to-all-work-is-a-run) answered with a run on the mesh. We built the option that it had rejected.
+
+| | for | against |
+|---|---|---|
+| a round on the mesh, owned by a run | One router. The leader can size and cancel it | A barrier among all holders, which any epoch ends. Downloads and picked rows would depend on the scheduler. A new kind of work in the leader, with its own faults |
+| **relays under the same pulls** | A relay is only a source whose rows are pulled, so second holders, resuming and the shelf all serve unchanged. Names need the same thing, so it is one router for every use | Nobody owns the work. It is given up a minute after the last question for it |
+
+The round was not built, so the two were not timed against each other. A first filter on seven columns, on 80 nodes of one host with three busy cores and a debug build, one run each:
+
+| | new connections for each node | core-seconds |
+|---|---|---|
+| `--routing direct` | 74 | 63 |
+| through relays | 24 | 29 |
+
+Small files had a cost of their own: each column fetched each split's index and its one bundle again. A source with small splits now scatters 32 columns from one fetch.
+An export of 400 columns in 360 files of 110 rows went from 173 to 77 core-seconds. A second export takes 6, and the profile of the rest is mostly threads waking each other.
+
 ## Figures
 
 `generate --model payments --edges 2e7 --wide`, and `benchmarks/load.py` with 8 nodes of one thread on four busy cores. One run each.
@@ -69,7 +88,7 @@ one thread. The host was very busy, so the seconds say little.
 ## What is left
 
 - A table that is one split, such as one gzip file, lies on two nodes, and one thread reshapes it.
-- Scratch files of reshaped columns count in no quota. They take at most half of a disk's free room.
+- A table that is larger than [the scratch room](bugs/wide-columns-outgrow-scratch.md) is decoded several times.
 - Picking ten rows `--with` a column decodes all of that column once.
 - Decoded columns are stored uncompressed, so a text table halves its bytes and no more.
 - The message for a damaged column does not name the file.

@@ -21,4 +21,8 @@ Both also serve where the disks have no room for the exchange.
 
 **Test.** `test_naming_a_results_string_ids_takes_few_connections` in `python/tests/test_growth.py`, and `naming_vertices_fetches_no_ids_but_of_the_shards_that_have_a_row`.
 
+**Figures,** from a debug build on busy cores. `parent` now adds 0.7 core-seconds to the first export above, and 4.2 to the second. Ten results on 48 nodes are exported in 16 s.
+A search of 4e6 vertices with ids of 36 bytes is exported in 5.9 core-seconds, and in 6.9 the first time. With integer ids it takes 0.7, so **the aim of three times is missed.**
+The strings of `id` alone take 1.2, against 0.5, and `parent` doubles those before any is looked up.
+
 **Cost.** The first such export or large download of a snapshot moves all its ids once, and keeps them in scratch files. A large download now needs a leader while it begins.

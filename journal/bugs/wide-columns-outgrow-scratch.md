@@ -19,15 +19,15 @@ A node kept each column that was used twice, decoded, in one scratch file for th
 - Filters whose columns do not fit together are evaluated apart. One that does not fit alone fails, and its message names the disk.
 - A full or hung disk is helped out by a quarter of the memory at most.
 - Heartbeats say how much is shelved, and the leader counts that as free. A node measures its disk every second, and gives back what is then over its half.
-- Beyond 250,000 chunks a manifest has one signed series for each shard. The client keeps only its own rows of each chunk, and writes text in slices, which lifts the limit of 2 GiB.
+- A manifest has one signed series of chunks for each shard, and beyond 250,000 it lists none. The client keeps only its own rows of each chunk, and writes text in slices, which lifts the limit of 2 GiB.
 
 **Rejected:** charging scratch to a quota. A column is shared by all who name it, so its first user would pay for the others, and could be refused for the operator's wide table.
 
-**Test.** `crates/node/src/reshape/tests.rs`; `tests/sandboxed/test_wide_columns_on_small_disks.py`, whose table is five times the room;
+**Test.** `crates/node/src/reshape/tests.rs`; `tests/sandboxed/test_wide_columns_on_small_disks.py`, whose table is four times the room;
 `the_columns_that_one_users_filter_has_left_on_the_disks_take_nobodys_room`; and `chunks_that_are_too_many_to_list_are_fetched_from_a_series`.
 The export above now takes 9 s, and the disks that had 189 MiB free keep 165.
 
 **Cost.** A table that does not fit in the room is decoded again for each shard that is read, unless the nodes happen to read in step. A node whose disk is full now fails a filter whose
 column takes over a quarter of its memory, where that could fit before. A write that needs the shelf's room within a second can still find the disk full.
 
-**A wrong guess.** We first let a crowded source sort all its rows each time. The sandboxed test then did not end in 200 s, and with eighths it took 94 s on the same busy cores.
+**A wrong guess.** We first let a crowded source sort all its rows each time. A table of five times the room then did not get through in 200 s, and with eighths it took 94 s on the same busy cores.

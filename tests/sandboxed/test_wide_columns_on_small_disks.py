@@ -11,7 +11,7 @@ from .rigs.cluster import Client
 from .rigs.loopback import Loopback
 
 MACHINES = "abc"
-ROWS = 30_000
+ROWS = 24_000
 
 
 def start_with(table: pa.Table, free_mib: int) -> Client:
@@ -24,7 +24,7 @@ def start_with(table: pa.Table, free_mib: int) -> Client:
         cluster.start_node(machine, flags=("--memory=128MiB",))
     client = cluster.client(0)
     until("the nodes", lambda: "3 of 3 nodes are up" in client.attempt("status").stdout)
-    pq.write_table(table, SCRATCH / "vertices.parquet", row_group_size=ROWS // 12)
+    pq.write_table(table, SCRATCH / "vertices.parquet", row_group_size=ROWS // 6)
     edges = write_file("src,dst\n1,2\n")
     client.run("load", "g", "--edges", edges, "--vertices", SCRATCH / "vertices.parquet")
     client.run("submit", "g", client.batch({"name": "all", "algorithm": "cc"}), "--wait")
@@ -37,14 +37,14 @@ def start_with(table: pa.Table, free_mib: int) -> Client:
 def test_a_table_of_several_times_the_room_is_exported_and_downloaded() -> None:
     draw = random.Random(1)
     # No general compression finds that these repeat, since each batch has few of them.
-    values = pa.array([draw.randbytes(400) for _ in range(200)])
-    names = [f"note{number}" for number in range(8)]
+    values = pa.array([draw.randbytes(2000) for _ in range(200)])
+    names = [f"note{number}" for number in range(4)]
     notes = {name: values.take([draw.randrange(len(values)) for _ in range(ROWS)]) for name in names}
     table = pa.table({"id": range(ROWS), **notes})
-    client = start_with(table, free_mib=16)
+    client = start_with(table, free_mib=32)
 
     client.run("export", 1, "--to", SCRATCH / "exported", "--with", ",".join(names))
-    client.run("result", 1, "--out", SCRATCH / "downloaded", "--with", ",".join(names[:4]))
+    client.run("result", 1, "--out", SCRATCH / "downloaded", "--with", ",".join(names[:2]))
     for folder in ["exported/all", "downloaded"]:
         read = pq.read_table(SCRATCH / folder).drop_columns("component").sort_by("id")
-        assert read.num_columns > 4 and read.equals(table.select(read.column_names))
+        assert read.num_columns > 2 and read.equals(table.select(read.column_names))

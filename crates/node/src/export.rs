@@ -29,6 +29,9 @@ use crate::run::Run;
 /// A row group ends at so many rows, or once its properties take so many bytes.
 const GROUP_ROWS: usize = 1 << 19;
 const GROUP_PROPERTY_BYTES: usize = 4 << 20;
+/// Each group reads every result again, so with several the writers' groups together take one part in so many of the memory, if that is more.
+const JOINED_GROUPS_ONE_IN: u64 = 32;
+const MOST_GROUP_BYTES: usize = 256 << 20;
 /// It also ends once its string ids take one part in so many of the node's memory, because writing them makes several copies.
 const GROUP_IDS_ONE_IN: u64 = 64;
 
@@ -204,6 +207,11 @@ impl Rows<'_> {
         }
         let _prepared = self.shard.prepare(&plan.properties).await.map_err(final_if_no_room)?;
         let chunks = self.shard.chunks().await?;
+        let memory = self.shard.node.config.memory.filter(|_| self.table.results.len() > 1).unwrap_or(0);
+        let writers = self.order.writers.clamp(1, self.shard.node.workers.threads());
+        let group_bytes = GROUP_PROPERTY_BYTES
+            .max((memory / JOINED_GROUPS_ONE_IN) as usize / writers)
+            .min(MOST_GROUP_BYTES);
         let mut indices = Vec::new();
         let mut properties = vec![Vec::new(); plan.properties.len()];
         for (chunk, members) in chunks.iter().enumerate() {
@@ -216,7 +224,7 @@ impl Rows<'_> {
                 }
             }
             let bytes: usize = properties.iter().flatten().map(Column::memory).sum();
-            let is_full = bytes >= GROUP_PROPERTY_BYTES || indices.len() >= GROUP_ROWS;
+            let is_full = bytes >= group_bytes || indices.len() >= GROUP_ROWS;
             if !indices.is_empty() && (is_full || chunk + 1 == chunks.len()) {
                 let pieces = properties.iter_mut().map(std::mem::take);
                 let concat = |pieces: Vec<Column>| {

@@ -26,6 +26,8 @@ const COMPRESSION_LEVEL: i32 = 1;
 /// The share of the memory that stands in for the disk, and what that is if there is no limit.
 const MEMORY_ONE_IN: u64 = 4;
 const MEMORY_IF_UNLIMITED: u64 = 1 << 30;
+/// A disk with less room counts as full.
+const LEAST_USEFUL_ROOM: u64 = 1 << 20;
 /// The share of the slack in which rows that have just come may wait, so that they need not be written.
 const WAITING_ONE_IN: u64 = 8;
 
@@ -104,7 +106,7 @@ impl Room {
     }
 
     fn has_memory_for(&self, bytes: u64) -> bool {
-        self.in_memory.load(Relaxed) + bytes <= self.most_in_memory && has_to_spare(bytes as usize)
+        self.in_memory.load(Relaxed) + bytes <= self.most_in_memory
     }
 
     fn hold(&self, lists: Vec<Bytes>) -> Vec<Kept> {
@@ -149,7 +151,8 @@ impl Lane {
         let shelf = &node.reshaping.shelf;
         let room = &shelf.room;
         let bytes = size_of_all(&packed);
-        if shelf.make_way(|| room.has_disk_for(bytes), |kept| !kept.is_in_memory()) {
+        let has_disk = shelf.make_way(|| room.has_disk_for(bytes), |kept| !kept.is_in_memory());
+        if has_disk {
             let (lane, to_write) = (self.clone(), packed.clone());
             let scratch = node.store.scratch().counted_in(room.on_disk.clone());
             let largest_file = room.most_on_disk() / FILE_ONE_IN;
@@ -159,7 +162,10 @@ impl Lane {
                 return Ok(kept);
             }
         }
-        if shelf.make_way(|| room.has_memory_for(bytes), Kept::is_in_memory) {
+        // Less at once may fit on a disk that takes anything. Without one, other work must make way as it does at the memory limit.
+        let is_without_disk = has_disk || room.most_on_disk() < LEAST_USEFUL_ROOM;
+        let has_memory = || room.has_memory_for(bytes) && (is_without_disk || has_to_spare(bytes as usize));
+        if shelf.make_way(has_memory, Kept::is_in_memory) {
             return Ok(room.hold(packed));
         }
         Err(Fault::NoRoom(format!(
