@@ -12,7 +12,7 @@ The ids go to their ranges once for a snapshot. Each shard then sends its distin
 A client fetches its part's names as a series of blobs, and keeps only those of the rows in hand. `--top` now takes ids shard by shard too.
 
 Two cases keep the earlier ways, since the first exchange would cost them more than it saves. Picked rows and paths ask each holder once. A small result of at most 2<sup>18</sup> rows is downloaded with the ids of only those rows.
-Both also serve where the disks have no room for the exchange.
+Both also serve where the disks have no room for the exchange, and a download goes back to its earlier way, with that memory, if the nodes cannot reach each other.
 
 | rejected | why |
 |---|---|

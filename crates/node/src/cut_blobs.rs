@@ -6,6 +6,7 @@ use bytes::Bytes;
 use phantom_api::{Error, ErrorKind, NAMES_A_BLOB, Result};
 use phantom_format::columns::{Bitmap, Column, Kind};
 use phantom_format::graph::{Malformed, Part, Piece, encode_keys};
+use phantom_protocol::memory::Shares;
 use phantom_protocol::{CutBlob, Fault, NamesSeries, RunId, Snapshot};
 use phantom_runtime::checksum;
 use phantom_runtime::memory::{Precedence, with_room};
@@ -70,7 +71,11 @@ async fn cached(
     }
     let bytes = Bytes::from(make.await?);
     let made = (bytes.clone(), checksum(&bytes));
-    node.cache.put(owner, key, Arc::new(made.clone()), bytes.len());
+    if 2 * bytes.len() as u64 <= Shares::of(node.config.memory).cache {
+        node.cache.put(owner, key, Arc::new(made.clone()), bytes.len());
+    } else {
+        node.cache.share(owner, key, Arc::new(made.clone()), bytes.len());
+    }
     Ok(made)
 }
 

@@ -5,6 +5,7 @@
 //! and an [`IdLookup`] finds them there.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use phantom_api::{ErrorKind, Manifest, ManifestPart, NAMES_A_BLOB, Result};
 use phantom_format::columns::{Column, ColumnBuilder, Kind, Value};
@@ -17,13 +18,16 @@ use super::source::{Fetch, damaged};
 pub struct Named(Vec<ResultColumn>);
 
 impl Named {
-    /// It holds one blob of names at a time, and of the others only what these `values` name.
+    /// It holds one blob of names at a time, and of the others only what these `values` name. Once the nodes `cannot_name`, they are not asked.
     pub async fn fetch(
         part: &ManifestPart,
         mut values: Vec<ResultColumn>,
         fetch: &impl Fetch,
+        cannot_name: &AtomicBool,
     ) -> Result<Self> {
-        let Some(series) = &part.names else { return Ok(Self(values)) };
+        let Some(series) = part.names.as_ref().filter(|_| !cannot_name.load(Relaxed)) else {
+            return Ok(Self(values));
+        };
         let mut wanted = Vec::new();
         for values in values.iter().filter(|values| values.holds_keys) {
             wanted.extend(keys_in(&values.column)?.flatten());
@@ -35,8 +39,11 @@ impl Named {
         let mut number = 0;
         while found.len() < wanted.len() {
             let blob = match fetch.fetch(&series.numbered(number)).await {
-                // The nodes' disks are full, and that must not keep anyone from fetching a result.
-                Err(error) if error.kind == ErrorKind::Refused => return Ok(Self(values)),
+                // Nodes whose disks are full, or that are cut off from each other, can still hand out what they store.
+                Err(error) if matches!(error.kind, ErrorKind::Refused | ErrorKind::Unavailable) => {
+                    cannot_name.store(true, Relaxed);
+                    return Ok(Self(values));
+                }
                 blob => blob?,
             };
             let mut rest = &blob[..];

@@ -114,11 +114,12 @@ pub async fn for_each_table<E: From<Error>>(
         return pieces::for_each_table(manifest, fetch, visit).await;
     }
     let mut lookup = IdLookup::new(manifest, fetch);
+    let cannot_name = &Default::default();
     let mut shards = stream::iter(spread(manifest.parts.len()))
         .enumerate()
         .map(|(turn, number)| async move {
             let part = &in_turn(&manifest.parts[number], turn);
-            ShardRows::fetch(part, fetch).await?.complete(part, fetch).await
+            ShardRows::fetch(part, fetch).await?.complete(part, fetch, cannot_name).await
         })
         .buffered(SHARDS_AHEAD);
 

@@ -1,6 +1,7 @@
 //! One shard's rows of a result, and their ids and properties.
 
 use std::collections::BTreeMap;
+use std::sync::atomic::AtomicBool;
 
 use futures::future::try_join_all;
 use phantom_api::{Blob, Error, ManifestPart, Result};
@@ -49,9 +50,14 @@ impl ShardRows {
         Ok(Self { keys: indices.iter().map(|&index| keys[index as usize]).collect(), indices, values })
     }
 
-    pub async fn complete(mut self, part: &ManifestPart, fetch: &impl Fetch) -> Result<CompleteRows> {
+    pub async fn complete(
+        mut self,
+        part: &ManifestPart,
+        fetch: &impl Fetch,
+        cannot_name: &AtomicBool,
+    ) -> Result<CompleteRows> {
         let types = Vec::from_iter(self.values.iter().map(|values| (values.precision, values.origin)));
-        let values = Named::fetch(part, std::mem::take(&mut self.values), fetch);
+        let values = Named::fetch(part, std::mem::take(&mut self.values), fetch, cannot_name);
         let (ids, values, properties) =
             futures::try_join!(self.ids(part, fetch), values, properties(part, &self.indices, fetch))?;
         Ok(CompleteRows { types, ids, values, properties })

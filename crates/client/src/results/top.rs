@@ -128,6 +128,7 @@ async fn columns(
         gathered_rows[position] = gathered_row;
     }
 
+    let cannot_name = &Default::default();
     let mut shards = stream::iter(positions_by_shard)
         .map(|(shard, positions)| async move {
             let rows = || positions.iter().map(|&position| &best[position]);
@@ -137,7 +138,7 @@ async fn columns(
             });
             let (indices, keys) = rows().map(|row| (row.index, row.key)).unzip();
             ShardRows { indices, keys, values: values.collect() }
-                .complete(&manifest.parts[shard], fetch)
+                .complete(&manifest.parts[shard], fetch, cannot_name)
                 .await
         })
         .buffered(SHARDS_AHEAD);

@@ -160,6 +160,18 @@ async fn naming_vertices_fetches_no_ids_but_of_the_shards_that_have_a_row() {
 }
 
 #[tokio::test]
+async fn a_download_finds_the_ids_itself_where_the_nodes_cannot_name_them() {
+    let components = |keys: &[i64]| Values::Keys(vec![7; keys.len()]);
+    let (mut manifest, blobs) = result(Some("component"), true, |key| key % 99 == 0, components);
+    let series = Blob { name: "names-".into(), holders: Vec::new() };
+    manifest.parts.iter_mut().for_each(|part| part.names = Some(series.clone()));
+    let folder = tempfile::tempdir().unwrap();
+    download(&manifest, &with(), &blobs, to(&folder.path().join("out"))).await.unwrap();
+    assert_eq!(read(&folder.path().join("out")), ["v000 v007 0", "v099 v007 198", "v198 v007 -"]);
+    assert_eq!(blobs.fetched.lock().iter().filter(|name| name.starts_with("names")).count(), 1);
+}
+
+#[tokio::test]
 async fn chunks_that_are_too_many_to_list_are_fetched_from_a_series() {
     let (mut manifest, mut blobs) = result(Some("distance"), false, |key| key % 66 == 0, counts);
     for (shard, part) in manifest.parts.iter_mut().enumerate() {
