@@ -219,7 +219,7 @@ pub fn start(
     let failure_timeout = config.failure_timeout;
     let callers = Arc::new(sessions::Callers::default());
     let noted_callers = callers.clone();
-    let server = Server::new().sessions(move |orders, reports| {
+    let server = Server::new().relaying(coordinator.nodes.clone()).sessions(move |orders, reports| {
         let answering = answering.clone();
         sessions::serve(
             move || answering.leadership().ok(),

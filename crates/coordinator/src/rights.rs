@@ -25,7 +25,8 @@ use crate::view::View;
 use crate::work::Load;
 
 /// The fields of a job that are known to name no column. Any other is searched, so a new field cannot be forgotten.
-const FIELDS_WITHOUT_COLUMNS: [&str; 10] = [
+const FIELDS_WITHOUT_COLUMNS: [&str; 11] = [
+    phantom_api::FIRST_VALUE,
     "name",
     "user",
     "algorithm",

@@ -8,7 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use phantom_storage::disk::File;
+use phantom_runtime::progress::{self, Awaited};
+use phantom_storage::disk::{DeviceWrites, File};
 use phantom_storage::{Disk, FreeSpace};
 use tokio::time::Instant;
 
@@ -58,6 +59,7 @@ impl Meter {
 
     fn watch<T>(&self, call: impl FnOnce() -> T) -> T {
         let _call = self.begin();
+        let _wait = progress::blocked_on(Awaited::Disk);
         call()
     }
 
@@ -149,6 +151,10 @@ impl Disk for MeteredDisk {
 
     fn check_place(&self) -> io::Result<()> {
         self.meter.watch(|| self.disk.check_place())
+    }
+
+    fn device_writes(&self) -> Option<DeviceWrites> {
+        self.disk.device_writes()
     }
 
     fn free_space(&self) -> Option<FreeSpace> {

@@ -86,7 +86,15 @@ pub fn stored(
     let properties = properties(view, record, with, user)?;
     let columns = columns.to_vec();
     let has_chosen_columns = view.algorithms.has_chosen_columns(&job.line.algorithm);
-    Ok(StoredResult { snapshot: record.shape.clone(), output, columns, has_chosen_columns, properties })
+    let first_value = job.line.first_value.as_deref().map(String::from);
+    Ok(StoredResult {
+        snapshot: record.shape.clone(),
+        output,
+        columns,
+        has_chosen_columns,
+        first_value,
+        properties,
+    })
 }
 
 /// The blobs of that. A shard's own would show the ids of all its vertices, so a user who has no grant is given cut ones.
@@ -133,6 +141,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
     Ok(Manifest {
         columns: columns.to_vec(),
         has_chosen_columns: true,
+        first_value: None,
         decimals: BTreeMap::new(),
         rows: answer.rows,
         parts: Vec::new(),
@@ -141,7 +150,7 @@ fn pieces_of(view: View, id: JobId, columns: &[String]) -> Result<Manifest> {
 }
 
 fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) -> Result<Manifest> {
-    let StoredResult { snapshot, output, columns, has_chosen_columns, properties } = result;
+    let StoredResult { snapshot, output, columns, has_chosen_columns, first_value, properties } = result;
     let (_, answer) = output_of(view.tables.jobs.job(id)?)?;
     let listed = if can_list_chunks(&snapshot, &properties)? { &properties[..] } else { &[] };
     let has_several = properties.len() > 1 && !snapshot.chunks.is_empty();
@@ -214,7 +223,15 @@ fn blobs_of(view: View, id: JobId, result: StoredResult, only_its_rows: bool) ->
     let fields = Vec::from_iter(properties.iter().map(|&field| snapshot.fields[field].clone()));
     let decimals = decimal::paired(&fields, &properties).filter(|(.., digits)| digits.is_some());
     let decimals = decimals.map(|(field, ..)| (field.name.clone(), field.precision)).collect();
-    Ok(Manifest { columns, has_chosen_columns, decimals, rows: answer.rows, parts, pieces: Vec::new() })
+    Ok(Manifest {
+        columns,
+        has_chosen_columns,
+        first_value,
+        decimals,
+        rows: answer.rows,
+        parts,
+        pieces: Vec::new(),
+    })
 }
 
 /// What a job's result says of its snapshot.
@@ -333,6 +350,7 @@ pub fn routes(view: View, objects: &[Object]) -> Vec<Route> {
 
 /// The same for a client's question, which nodes can answer while they sit out for a cut. Those that answer it call each other,
 /// so all are of one side. That is the side that works, unless only the other has all of an object. Earlier objects weigh more.
+/// If only both sides together have it, their calls to each other pass through the leader.
 pub fn routes_on_either_side(view: View, objects: &[Object]) -> Vec<Route> {
     let roster = view.members.roster();
     let holders = Vec::from_iter(objects.iter().filter_map(|&object| view.replication.holders(object)));
@@ -340,10 +358,14 @@ pub fn routes_on_either_side(view: View, objects: &[Object]) -> Vec<Route> {
         let is_whole = |holders: &ByShard| holders.iter().all(|nodes| !side(roster, nodes).is_empty());
         Vec::from_iter(holders.iter().map(is_whole))
     };
-    if whole_objects(Roster::cut_off_addresses) > whole_objects(Roster::addresses) {
-        return routes_by(view, objects, |nodes| roster.cut_off_addresses(nodes));
-    }
-    routes(view, objects)
+    let either = |roster: &Roster, nodes: &[NodeId]| {
+        let working = roster.addresses(nodes);
+        if working.is_empty() { roster.cut_off_addresses(nodes) } else { working }
+    };
+    // Of equals, the last is taken.
+    let sides = [either, Roster::cut_off_addresses, Roster::addresses];
+    let side = sides.into_iter().max_by_key(|&side| whole_objects(side)).expect("there are sides");
+    routes_by(view, objects, |nodes| side(roster, nodes))
 }
 
 /// Each output with the holders of its part for the shard of a `route`, on the same side of any cut as that.

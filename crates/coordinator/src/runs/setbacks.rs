@@ -18,6 +18,8 @@ const QUICK_TRIES: u32 = 3;
 /// Later tries are so far apart, doubling each time.
 const SHORTEST_GAP: Duration = Duration::from_millis(200);
 const LONGEST_GAP: Duration = Duration::from_secs(16);
+/// Work that has stalled so often, each time for twice as long, is given up.
+const STALL_LIMIT: u32 = 5;
 
 /// What has interrupted one piece of work since it last made progress.
 #[derive(Default)]
@@ -36,6 +38,7 @@ pub(super) struct Setbacks {
     ready_at: Option<Duration>,
     /// The nodes whose disks its next attempt is to do without.
     bad_disks: BTreeSet<NodeId>,
+    stalls: u32,
 }
 
 impl Runs {
@@ -109,6 +112,17 @@ impl Runs {
                 it.refusals.contains_key(&node) && it.ready_at.is_none_or(|ready_at| ready_at <= refused_at)
             })
         })
+    }
+
+    /// Says whether to give the work up.
+    pub(super) fn count_stall(&mut self, work: Work) -> bool {
+        let stalls = &mut self.setbacks.entry(work).or_default().stalls;
+        *stalls = STALL_LIMIT.min(*stalls + 1);
+        *stalls == STALL_LIMIT
+    }
+
+    pub fn stalls_of(&self, work: &Work) -> u32 {
+        self.setbacks.get(work).map_or(0, |it| it.stalls)
     }
 
     /// The nodes whose disks the next attempt at some work is to do without.

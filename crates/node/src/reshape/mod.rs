@@ -30,6 +30,7 @@ use futures::future::try_join_all;
 use phantom_format::columns::Column;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, RunId};
+use phantom_runtime::progress::{self, Awaited};
 use phantom_storage::Object;
 use phantom_transport::Server;
 use serde::{Deserialize, Serialize};
@@ -177,6 +178,7 @@ impl Reshaping {
             };
             let outcome = attempt.await;
             let (Err(Fault::NoRoom(_)), Some(pause)) = (&outcome, pauses.next()) else { return outcome };
+            let _wait = progress::awaiting(Awaited::OtherWork);
             if turn.is_none() {
                 turn = Some(self.next_reader.lock().await);
             }
@@ -216,7 +218,7 @@ impl Reshaping {
     ) -> Result<Gathered, Fault> {
         for pause in PAUSES {
             match self.try_once(snapshot, derived, shard, &band).await {
-                Err(Fault::NoRoom(_)) => sleep(pause).await,
+                Err(Fault::NoRoom(_)) => progress::wait_for(Awaited::OtherWork, sleep(pause)).await,
                 outcome => return outcome,
             }
         }
