@@ -93,7 +93,6 @@ def test_a_rerun_that_is_refused_at_once_exits_with_a_failure(
     assert rerun.returncode != 0
 
 
-@known_issue("inherited-segments-keep-dead-rows")
 def test_a_narrow_load_like_a_wide_one_keeps_to_its_quota(
     cluster: phantom.Cluster, user: phantom.Cluster, name: str, root: Path
 ) -> None:
@@ -111,6 +110,25 @@ def test_a_narrow_load_like_a_wide_one_keeps_to_its_quota(
     with may_be_refused("stored_bytes"):
         user.load(f"{name}-like", month / "29.csv", edge_columns="amount", like=name)
     assert stored_bytes(user) <= quota
+
+
+def test_a_sliding_window_needs_no_more_quota_than_two_of_its_nights(
+    cluster: phantom.Cluster, user: phantom.Cluster, name: str, root: Path
+) -> None:
+    draw = random.Random(1).randrange
+    days = [root / f"{name}-{day}.csv" for day in range(20)]
+    for day in days:
+        rows = (f"{draw(100)},{draw(100)},{draw(2**62)},{draw(2**62)},{draw(2**62)}\n" for _ in range(5000))
+        day.write_text("src,dst,a,b,c\n" + "".join(rows))
+    last = user.load(f"{name}-0", days[:10], edge_columns="a,b,c")
+    # A load is accepted at 40 bytes for each of these rows.
+    quota = stored_bytes(user) + 10 * 5000 * 44
+    cluster.set_quota(name, stored_bytes=quota)
+    for night in range(1, 11):
+        tonight = user.load(f"{name}-{night}", days[night:][:10], edge_columns="a,b,c", like=last.name)
+        assert stored_bytes(user) <= quota
+        last.remove()
+        last = tonight
 
 
 @known_issue("one-result-passes-quota")

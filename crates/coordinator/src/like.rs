@@ -10,7 +10,7 @@ use phantom_protocol::{Like, Peers, ShardSize, StoredSplit};
 use phantom_tables::Run;
 
 use crate::placement::{ByShard, Ring};
-use crate::queries::results;
+use crate::queries::{results, users};
 use crate::tables::records::{SegmentRecord, SnapshotRecord};
 use crate::view::View;
 use crate::work::{Load, NOT_PLACED, Offered};
@@ -90,13 +90,42 @@ fn inheritance(view: View, load: &Load, snapshot: &SnapshotRecord) -> Option<Inh
         origin_pieces: if is_whole(segment) { &segment.origin_pieces } else { &[] },
     }));
     let segments = load.source.choose_segments(&load.origins, &snapshot.origins, &offered);
-    (!segments.is_empty()).then(|| Inheritance {
+    let inheritance = Inheritance {
         segments,
         edited_segments: snapshot.inherited.len(),
         vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect(),
         id_bytes: id_bytes(snapshot),
         was_hurried: snapshot.was_hurried,
-    })
+    };
+    // Reading the files again may take less of a quota, since it leaves out the dead rows.
+    let is_affordable = |user: &String| {
+        let bytes = bytes_with(view, load, user, snapshot, &inheritance);
+        bytes <= load.source.bytes() || users::allow_addition(view, user, load, bytes).is_ok()
+    };
+    (!inheritance.segments.is_empty() && load.user.as_ref().is_none_or(is_affordable)).then_some(inheritance)
+}
+
+/// About how many bytes a load will add to what its user stores.
+pub fn added_bytes(view: View, load: &Load) -> u64 {
+    let with_inheritance = || {
+        let user = load.user.as_ref().filter(|_| view.members.ring().machines() > 0)?;
+        let snapshot = usable(view, load)?.ok()?;
+        Some(bytes_with(view, load, user, snapshot, &inheritance(view, load, snapshot)?))
+    };
+    with_inheritance().unwrap_or_else(|| load.source.bytes())
+}
+
+fn bytes_with(
+    view: View,
+    load: &Load,
+    user: &str,
+    snapshot: &SnapshotRecord,
+    inheritance: &Inheritance,
+) -> u64 {
+    let offered = Vec::from_iter(snapshot.segments());
+    let segments = inheritance.segments.iter().map(|segment| &offered[segment.place]);
+    let rows = inheritance.origins().map(|(_, tally)| tally.rows).sum();
+    load.source.bytes_without(rows).saturating_add(users::bytes_of_segments(view, user, load, segments))
 }
 
 fn named<'a>(view: View<'a>, load: &Load) -> Option<&'a SnapshotRecord> {

@@ -140,8 +140,13 @@ impl Source {
 
     /// About how many bytes both tables have, at 16 for an edge and 8 for each of its columns.
     pub fn bytes(&self) -> u64 {
+        self.bytes_without(0)
+    }
+
+    /// The same without so many `rows` of edges.
+    pub fn bytes_without(&self, rows: u64) -> u64 {
         let row_bytes = 16 + 8 * self.edge_fields().iter().filter(|field| field.is_visible()).count() as u64;
-        with_plan!(self, plan => plan.edge_rows.saturating_mul(row_bytes).saturating_add(plan.property_bytes))
+        with_plan!(self, plan => plan.edge_rows.saturating_sub(rows).saturating_mul(row_bytes).saturating_add(plan.property_bytes))
     }
 
     /// The vertices' properties.

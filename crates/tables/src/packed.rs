@@ -40,7 +40,7 @@ struct PackedSplits {
     /// Those of text have the number of their names, in place of the names.
     formats: Vec<(Format, Option<usize>)>,
     /// Each has the number of its table and that of its format.
-    splits: Vec<(File, Range<u64>, usize, usize)>,
+    splits: Vec<(Arc<File>, Range<u64>, usize, usize)>,
 }
 
 impl PackedSplits {

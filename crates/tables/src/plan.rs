@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use phantom_format::columns::{Field, decimal};
+use phantom_store::file::File;
 
 use crate::Plan;
 use crate::split::Format;
@@ -12,7 +13,7 @@ impl Plan {
     pub fn without_stamps(&self) -> Self {
         let mut plan = self.clone();
         plan.edges.iter_mut().chain(&mut plan.vertices).for_each(|split| {
-            (split.file.stamp, split.file.root) = (None, None);
+            split.file = File { stamp: None, root: None, ..File::clone(&split.file) }.into();
             split.format = split.format.without_stamps();
         });
         plan

@@ -20,7 +20,8 @@ use crate::text::notation::Notation;
 /// Some row groups of a Parquet file, or some bytes of a CSV file, with all that is needed to read them.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Split {
-    pub(crate) file: File,
+    /// A plan is cloned and cut into shares, and may have hundreds of thousands.
+    pub(crate) file: Arc<File>,
     pub(crate) format: Format,
     pub(crate) range: Range<u64>,
     pub(crate) table: Arc<Table>,
@@ -125,7 +126,7 @@ impl Split {
 
     /// Its file, and those that list the deleted rows of that.
     pub(crate) fn files(&self) -> impl Iterator<Item = &File> {
-        [&self.file].into_iter().chain(self.entry().into_iter().flat_map(Entry::files))
+        [&*self.file].into_iter().chain(self.entry().into_iter().flat_map(Entry::files))
     }
 
     /// The proof of each of its [files](Self::files), if all have one.

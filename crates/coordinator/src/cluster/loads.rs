@@ -42,13 +42,14 @@ impl Cluster {
         if self.tables.room.is_exhausted {
             return Err(no_room());
         }
-        if let Some(user) = user.filter(|_| for_owner.is_none()) {
-            users::allow_load(self.view(), user, name, planned.source.bytes())?;
-            users::allow_columns(self.view(), user, &planned.source)?;
-            snapshots::check_may_fit(self.view(), &planned.source, mirroring)?;
-        }
         let former_input = planned.former_fingerprint.loaded_by(request.load.user.as_deref());
         let mut load = Load::new(request, planned, mirroring, self.cx.fresh_run(), self.cx.now());
+        load.accepted_bytes = crate::like::added_bytes(self.view(), &load);
+        if let Some(user) = user.filter(|_| for_owner.is_none()) {
+            users::allow_load(self.view(), user, &load)?;
+            users::allow_columns(self.view(), user, &load.source)?;
+            snapshots::check_may_fit(self.view(), &load.source, mirroring)?;
+        }
         load.is_for_owner = for_owner.is_some();
         self.succeed_interrupted_loads(request, &mut load);
         self.adopt_unanswered_batches(&load, &former_input);

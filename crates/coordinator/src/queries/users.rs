@@ -9,7 +9,7 @@ use phantom_protocol::Allowance;
 use serde_json::Value;
 
 use crate::job_line::JobLine;
-use crate::tables::records::SnapshotRecord;
+use crate::tables::records::{SegmentRecord, SnapshotRecord};
 use crate::view::View;
 use crate::work::Load;
 
@@ -42,11 +42,32 @@ pub fn quotas(view: View) -> Vec<Quota> {
 }
 
 /// Refuses a user's new load if it is too large, or if they have all the snapshots that they may.
-pub fn allow_load(view: View, user: &str, name: &str, bytes: u64) -> Result<()> {
+pub fn allow_load(view: View, user: &str, load: &Load) -> Result<()> {
     let quotas = view.tables.jobs.quotas();
-    quotas.allow(user, Resource::Snapshots, snapshots_of(view, user, Some(name)) + 1)?;
-    quotas.allow(user, Resource::LoadBytes, bytes)?;
-    allow_in_all(view, user, stored_bytes(view, user, Some(name)).saturating_add(bytes))
+    quotas.allow(user, Resource::Snapshots, snapshots_of(view, user, Some(&load.name)) + 1)?;
+    quotas.allow(user, Resource::LoadBytes, load.source.bytes())?;
+    allow_addition(view, user, load, load.accepted_bytes)
+}
+
+/// Fails if a user's load, which may have begun, would take them over their limit by adding so many `bytes`.
+pub fn allow_addition(view: View, user: &str, load: &Load, bytes: u64) -> Result<()> {
+    let counted = view.loads.get(&load.key).map_or(0, |load| load.accepted_bytes);
+    let others = stored_bytes(view, user, Some(&load.name)).saturating_sub(counted);
+    allow_in_all(view, user, others.saturating_add(bytes))
+}
+
+/// What these `segments` add to a user's stored bytes, if their `load` inherits them.
+pub fn bytes_of_segments<'a>(
+    view: View,
+    user: &str,
+    load: &Load,
+    segments: impl Iterator<Item = &'a SegmentRecord>,
+) -> u64 {
+    let is_theirs = |id| is_charged(view, user, &view.tables.snapshots[id], Some(&load.name));
+    let is_new = |segment: &&SegmentRecord| {
+        !segment.objects().flat_map(|it| view.replication.listers(it)).any(is_theirs)
+    };
+    segments.filter(is_new).map(|segment| segment.bytes).sum()
 }
 
 /// A load counts in place of the lost snapshot that it will replace. One of the name `asked_for` is about to begin.
@@ -95,15 +116,17 @@ fn text_bytes(value: &Value) -> u64 {
         }
 }
 
-/// What an attempt at a load may really take. The load was accepted on the estimate of its source, and counts at that.
-pub fn allowance(view: View, user: &str, Load { source, splits, room_at_start, .. }: &Load) -> Allowance {
+/// What an attempt at a load may really take. The load was accepted on an estimate, and counts at that.
+pub fn allowance(view: View, user: &str, load: &Load) -> Allowance {
     /// No estimate counts the few bytes that every shard and column has.
     const LEAST: u64 = 1 << 20;
     /// The rows of a text file are estimated from a sample, and may be so many times more.
     const ROWS_FACTOR: u64 = 2;
 
     let quotas = view.tables.jobs.quotas();
-    let others = stored_bytes(view, user, None).saturating_sub(source.bytes());
+    let Load { source, splits, room_at_start, offered, accepted_bytes, .. } = load;
+    let others = stored_bytes(view, user, None).saturating_sub(*accepted_bytes);
+    let inherited = splits.bytes() + bytes_of_segments(view, user, load, offered.segments.iter());
     let follows_room = quotas.chosen_limit(Some(user), Resource::StoredBytes).is_none();
     // What earlier attempts have left on the disks counts as taken, and must not lower the limit as well.
     let limit = storage_limit(view, Some(user)).max(room_at_start.filter(|_| follows_room).unwrap_or(0));
@@ -112,7 +135,7 @@ pub fn allowance(view: View, user: &str, Load { source, splits, room_at_start, .
     let on_disk = if follows_room { left / 2 } else { left };
     let accepted = source.bytes().max(LEAST);
     Allowance {
-        bytes: on_disk.max(accepted).saturating_sub(splits.bytes()),
+        bytes: on_disk.max(*accepted_bytes).max(LEAST).saturating_sub(inherited),
         // So many edges would have been accepted in a file that showed them all.
         edge_bytes: left.max(accepted.saturating_mul(ROWS_FACTOR)),
         scratch_bytes: left.max(accepted).saturating_sub(splits.bytes()),
@@ -151,12 +174,16 @@ pub fn room(view: View) -> Option<u64> {
     view.members.roster().free_disk_bytes().map(|bytes| bytes / view.members.copies() as u64)
 }
 
-fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
-    // Only those whose results keep a removed snapshot can free it, so it is they who pay for it.
-    let is_theirs = |snapshot: &&SnapshotRecord| match &snapshot.graph.user {
+/// Only those whose results keep a removed snapshot can free it, so it is they who pay for it.
+fn is_charged(view: View, user: &str, snapshot: &SnapshotRecord, asked_for: Option<&str>) -> bool {
+    match &snapshot.graph.user {
         Some(_) if snapshot.removed => view.tables.jobs.user_has_results_on(user, snapshot.id()),
         owner => owner.as_deref() == Some(user) && !is_being_replaced(view, snapshot, asked_for),
-    };
+    }
+}
+
+fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
+    let is_theirs = |snapshot: &&SnapshotRecord| is_charged(view, user, snapshot, asked_for);
     let mut counted = BTreeSet::new();
     let loaded = view.tables.snapshots.iter().filter(is_theirs).map(|snapshot| {
         let splits = snapshot.splits.objects().map(|split| (split.object(), split.bytes));
@@ -164,7 +191,7 @@ fn stored_bytes(view: View, user: &str, asked_for: Option<&str>) -> u64 {
         let shared = splits.chain(segments).filter(|&(object, _)| !counted.insert(object));
         snapshot.bytes_kept().saturating_sub(shared.map(|(_, bytes)| bytes).sum())
     });
-    let loading = view.loads.of_user(user).map(|load| load.source.bytes());
+    let loading = view.loads.of_user(user).map(|load| load.accepted_bytes);
     loaded.chain(loading).fold(view.tables.jobs.quotas().result_bytes(user), u64::saturating_add)
 }
 

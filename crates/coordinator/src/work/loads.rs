@@ -55,6 +55,8 @@ pub struct Load {
     pub followers: Vec<Follower>,
     pub asked: Asked,
     pub source: Arc<Source>,
+    /// What it was expected to [add](crate::like::added_bytes) to its user's stored bytes, and counts at.
+    pub accepted_bytes: u64,
     pub mirroring: Mirroring,
     pub origins: Arc<[phantom_tables::Origin]>,
     /// The name of the snapshot that it may take from, and what its last attempt was offered of that.
@@ -152,6 +154,7 @@ impl Load {
             is_for_owner: false,
             followers: Vec::new(),
             asked: planned.asked,
+            accepted_bytes: planned.source.bytes(),
             source: planned.source,
             mirroring,
             like: request.load.like.clone(),

@@ -37,21 +37,21 @@ impl Source {
                 origin_pieces: offered.origin_pieces.into(),
             },
             bytes: 0,
-            earlier_rows: 0,
+            rows: 0,
         };
         let mut candidates = Vec::from_iter(offered.iter().enumerate().map(blank));
         for ((number, record), own) in (0..).zip(earlier).zip(self.match_origins(origins, earlier)) {
             let (place, stored) = record.inherited.unwrap_or((offered.len() as u32 - 1, number));
-            let Candidate { segment, bytes, earlier_rows } = &mut candidates[place as usize];
-            *earlier_rows += record.tally.rows;
+            let Candidate { segment, bytes, rows } = &mut candidates[place as usize];
             if let Some(own) = own {
+                *rows += record.tally.rows;
                 *bytes += origins[own as usize].bytes;
                 segment.origins.resize(segment.origins.len().max(stored as usize + 1), None);
                 segment.origins[stored as usize] = Some((own, record.tally.clone()));
             }
         }
-        // It is judged by the earlier snapshot, so that a first load like another reads no file that has not changed.
-        let is_mostly_alive = |it: &Candidate| 2 * it.earlier_rows >= offered[it.segment.place].rows;
+        // Dead rows take room on the disks, in quotas and in the memory of whoever reads the segment.
+        let is_mostly_alive = |it: &Candidate| 2 * it.rows >= offered[it.segment.place].rows;
         candidates.retain(|it| {
             !it.segment.origins.is_empty() && !it.segment.origin_pieces.is_empty() && is_mostly_alive(it)
         });
@@ -68,8 +68,8 @@ struct Candidate {
     segment: InheritedSegment,
     /// Of the files whose rows it has alive.
     bytes: u64,
-    /// How many of its rows were alive in the earlier snapshot.
-    earlier_rows: u64,
+    /// How many of its rows are alive.
+    rows: u64,
 }
 
 /// How many segments of these falling `sizes` are not merged into the new one, which has the rest of `all` the input.

@@ -90,7 +90,7 @@ impl Reader {
         records.shape = Some(shape.clone());
         Ok(Self {
             records,
-            file: file.clone(),
+            file: File::clone(file),
             dialect: dialect.clone(),
             table: table.clone(),
             positions,

@@ -208,6 +208,7 @@ fn splits(surveys: Vec<Survey>, table: Table) -> Vec<Split> {
             });
             *names = blanked.clone();
         }
+        let file = Arc::new(file);
         let split = |range| Split { file: file.clone(), format: format.clone(), range, table: table.clone() };
         splits.extend(ranges.into_iter().map(split));
     }

@@ -68,6 +68,7 @@ pub fn list(tables: &[&[String]], input: &Input, warnings: &mut Vec<String>) -> 
         }
         all.push(listing.finish(warnings)?);
     }
+    all.iter_mut().for_each(|listed| listed.numbers.clear());
     Ok(all)
 }
 
@@ -83,7 +84,7 @@ pub struct Listed {
     pub spellings: Vec<Vec<String>>,
     /// The tables with logs that are part of it. Their files are not among the others.
     pub tables: Vec<LoggedTable>,
-    /// By [`identity`], the number of a file among the `files`.
+    /// By [`identity`], the number of a file among the `files`, until all tables are listed.
     numbers: BTreeMap<PathBuf, usize>,
 }
 

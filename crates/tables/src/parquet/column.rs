@@ -153,7 +153,8 @@ impl ColumnReader {
         let Grant { residence, quota, chunk_rows } = grant;
         let full_rows = if residence == Residence::Open { chunk_rows } else { usize::MAX };
         let most_rows = if widths.is_uncertain { CAUTIOUS_BATCH } else { usize::MAX };
-        let batch_rows = (quota / widths.widest).clamp(1, full_rows.min(most_rows));
+        // A batch takes the memory of all the rows that it might have.
+        let batch_rows = (quota / widths.widest).min(chunk.rows()).clamp(1, full_rows.min(most_rows));
         let buffer = Column::new(target.kind);
         let first_sound_day =
             calendar::first_sound_day(chunk.footer.file_metadata(), chunk.layout.chunk.column_type());

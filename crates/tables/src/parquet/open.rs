@@ -102,7 +102,7 @@ impl OpenSplit {
         let layout = contain(file, || Layout::scan(&handle, chunk, range, rows, largest_whole))
             .map_err(|error| handle.cause_of(error))?;
         let footer = self.footer.metadata.clone();
-        Ok(ColumnChunk { file: file.clone(), handle, footer, group, layout, shortage: OnceLock::new() })
+        Ok(ColumnChunk { file: (**file).clone(), handle, footer, group, layout, shortage: OnceLock::new() })
     }
 
     /// One column of a row group, and where it is in the file.

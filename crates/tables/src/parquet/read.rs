@@ -48,7 +48,7 @@ pub fn read_whole(
 ) -> Result<impl Iterator<Item = Result<Vec<Column>, Error>> + Send, Error> {
     let range = 0..Footer::read(&file, &handle)?.metadata.num_row_groups() as u64;
     let table = Arc::new(Table { fields, ..Table::default() });
-    let open = OpenSplit::new(&Split { file, format: Format::Parquet, range, table }, handle)?;
+    let open = OpenSplit::new(&Split { file: file.into(), format: Format::Parquet, range, table }, handle)?;
     let mut reader = Reader::new(open, allowance);
     Ok(std::iter::from_fn(move || reader.next_batch().transpose()))
 }

@@ -63,7 +63,7 @@ fn open_deletes(
     let uuids = key.iter().filter(|column| column.kind == Kind::Text).map(|column| column.name.clone());
     let entry = Entry::renaming(ids.iter().map(|id| name(id).unwrap_or_default()).collect(), uuids.collect());
     let split = Split {
-        file: file.clone(),
+        file: file.clone().into(),
         format: Format::Logged(entry.into()),
         range: 0..survey.ranges.last().map_or(0, |range| range.end),
         table: Arc::new(Table { fields: fields.to_vec(), ..Table::default() }),

@@ -75,7 +75,7 @@ impl Split {
             return Box::new(std::iter::empty());
         }
         let open = |file| parquet::Excerpts::open(&Self { file, ..self.clone() }, allowance);
-        let mut state = Some(notes.pin(&self.file).and_then(open));
+        let mut state = Some(notes.pin(&self.file).map(Into::into).and_then(open));
         Box::new(std::iter::from_fn(move || {
             let next = state.take()?.and_then(|mut excerpts| {
                 let next = excerpts.next_excerpt()?;
@@ -88,7 +88,7 @@ impl Split {
 
     fn open(&self, allowance: usize, notes: &Notes) -> Result<(Box<dyn Batches>, Option<Predicate>), Error> {
         let pinned =
-            Self { file: notes.pin(&self.file)?, table: Table::as_read(&self.table), ..self.clone() };
+            Self { file: notes.pin(&self.file)?.into(), table: Table::as_read(&self.table), ..self.clone() };
         let batches: Box<dyn Batches> = match &self.format {
             Format::Parquet => Box::new(parquet::Reader::open(&pinned, allowance)?),
             Format::Csv(dialect) => Box::new(csv::Reader::open(&pinned, dialect)?),
