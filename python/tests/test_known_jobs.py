@@ -17,20 +17,22 @@ EDGE = {"src": [1], "dst": [2]}
 RING = {"src": [1, 2, 3], "dst": [2, 3, 1]}
 
 
-@known_issue("bare-days-read-as-seconds")
 @pytest.mark.parametrize("use", ["window", "difference"])
 def test_a_number_of_days_is_not_taken_for_seconds(cluster: phantom.Cluster, name: str, use: str) -> None:
     days = [datetime(2026, 3, day) for day in (2, 3, 4)]
     accounts = {"id": [1, 2, 3], "opened": [datetime(2026, 3, 1)] * 3, "closed": days}
     graph = cluster.load(name, {**RING, "day": days}, accounts, edge_columns="day")
-    with may_be_refused("(?i)second|interval|unit"):
+
+    def ask(day: int) -> list[Any]:
         if use == "window":
-            assert column(graph.cycles(3, time="day", window=7)) == [1]
-        else:
-            assert column(graph.cc(where="closed - opened <= 2")) == [1, 2]
+            return column(graph.cycles(3, time="day", window=2 * day))
+        return column(graph.cc(where=f"closed - opened <= {2 * day}"))
+
+    with pytest.raises(phantom.JobFailed, match="is in seconds"):
+        ask(1)
+    assert ask(86400) == ([1] if use == "window" else [1, 2])
 
 
-@known_issue("placeholder-date-hides-rings")
 def test_a_placeholder_does_not_hide_that_integers_spell_dates(cluster: phantom.Cluster, name: str) -> None:
     payments = {"src": [1, 2, 3, 8], "dst": [2, 3, 1, 9], "day": [20260227, 20260228, 20260301, 99991231]}
     graph = cluster.load(name, payments, edge_columns="day")
@@ -84,7 +86,6 @@ def test_the_latest_rows_come_newest_first_up_to_four_mebibytes(cluster: phantom
     assert is_newest_first
 
 
-@known_issue("long-decimal-rounded-twice")
 def test_a_long_decimal_is_rounded_once_beside_a_short_float(cluster: phantom.Cluster, name: str) -> None:
     floats = pa.array([16777216.0, 16777218.0], pa.float32())
     just_past_halfway = Decimal("16777217.000000000000000001")
@@ -170,7 +171,6 @@ def test_results_are_joined_though_the_cluster_grew_between_two_loads(tmp_path: 
     assert joined.filter("degree_out_degree = 0").select("id, cc_component").fetchall() == [(99, 0)]
 
 
-@known_issue("text-total-rounded-beside-float32")
 def test_a_total_of_text_keeps_its_cents_beside_a_short_float(
     cluster: phantom.Cluster, name: str, tmp_path: Path
 ) -> None:
@@ -180,3 +180,9 @@ def test_a_total_of_text_keeps_its_cents_beside_a_short_float(
     graph = cluster.load(name, payments, accounts, edge_columns="amount")
     job = graph.aggregate({"weighted": "sum(amount) * max(other.risk)"}, direction="in", sources=[2])
     assert column(job, "weighted") == [1234567.89]
+
+
+def test_an_alias_cannot_be_the_name_of_an_end(cluster: phantom.Cluster, name: str) -> None:
+    graph = cluster.load(name, EDGE, {"id": [1, 2], "core": [80, 80]})
+    with pytest.raises(phantom.PhantomError, match="choose another alias"):
+        graph.aggregate({"most": "max(other.core)"}, uses={"other": graph.kcore()}).wait()

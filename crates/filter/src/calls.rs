@@ -21,6 +21,7 @@ use crate::error::Error;
 use crate::evaluate::Chunk;
 use crate::expression::Expression;
 use crate::formula::Formula;
+use crate::giving_way::Makeup;
 use crate::operand::Operand;
 use crate::parse::parse;
 use crate::tokens::{Token, Tokens};
@@ -129,9 +130,12 @@ impl Calculation {
     /// The fields of the columns that stand for its calls, if those have these types.
     pub(crate) fn fields_of_calls(&self, types: &[Numbers]) -> impl Iterator<Item = Field> {
         self.calls.iter().zip(types).flat_map(|((_, name), &numbers)| {
-            cells::type_of(numbers)
-                .fields(name)
-                .map(move |field| Field { precision: numbers.precision(), ..field })
+            let makeup = match numbers {
+                Numbers::Amounts { factors, .. } => Makeup::of_text(factors),
+                _ => Makeup::default(),
+            };
+            let typed = move |field| makeup.on(Field { precision: numbers.precision(), ..field });
+            cells::type_of(numbers).fields(name).map(typed)
         })
     }
 
@@ -145,7 +149,7 @@ impl Calculation {
         let fields = Vec::from_iter(self.fields_of_calls(&types));
         let (formula, nulls) =
             or_untyped_as_null(&self.rest, &fields, |rest| Formula::bind(rest, &fields, bind))?;
-        let numbers = cells::numbers_of(formula.of_type, &self.rest.with_nulls(&nulls), &fields)
+        let numbers = cells::numbers_of(&formula, &self.rest.with_nulls(&nulls), &fields)
             .ok_or_else(|| Error("it gives text, and a value is a number, a boolean or a time".into()))?;
         let rows = calls[0].1.len();
         let mut values = Vec::with_capacity(rows);

@@ -3,13 +3,17 @@
 //! It may hold conditions, and those may hold formulas. So it knows a condition only as a `T`, which its caller binds
 //! and evaluates.
 
+use std::collections::BTreeSet;
+use std::ops::Range;
+
 use phantom_format::columns::{Column, Field, Kind};
 
 use crate::computed::{Computed, Type};
 use crate::error::Error;
 use crate::exact::Exact;
-use crate::expression::{Expression, Function, Operation};
+use crate::expression::{Expression, Function, Operation, Sign, with_digits};
 use crate::functions::call;
+use crate::giving_way::Makeup;
 use crate::operand::{Literal, Operand, field_named};
 use crate::scalar::Operator;
 use crate::{categories, padding};
@@ -18,6 +22,7 @@ use crate::{categories, padding};
 pub struct Formula<T> {
     /// What it gives is widened to this.
     pub of_type: Type,
+    pub makeup: Makeup,
     step: Step<T>,
 }
 
@@ -29,6 +34,8 @@ enum Step<T> {
     Literal(Literal),
     Condition(Box<T>),
     Call(Function, Vec<Formula<T>>),
+    /// A deep formula of strings, and the columns that it reads. Each level holds strings while the next is computed.
+    InPieces(Box<Formula<T>>, BTreeSet<String>),
 }
 
 /// The rows that a formula is evaluated on.
@@ -36,6 +43,13 @@ pub trait Rows<T> {
     fn count(&self) -> usize;
     fn column(&self, name: &str, of_type: Type) -> Computed;
     fn truths(&self, condition: &T) -> Result<Computed, Error>;
+    /// The values of a formula that reads these `columns`, in some of the rows.
+    fn piece(
+        &self,
+        formula: &Formula<T>,
+        columns: &BTreeSet<String>,
+        rows: Range<usize>,
+    ) -> Result<Computed, Error>;
 }
 
 impl<T> Formula<T> {
@@ -44,10 +58,13 @@ impl<T> Formula<T> {
         fields: &[Field],
         bind_condition: fn(&Expression, &[Field]) -> Result<T, Error>,
     ) -> Result<Self, Error> {
+        let mut makeup = Makeup::default();
         let (of_type, step) = match expression {
             Expression::Operand(Operand::Literal(literal)) => return Ok(Self::literal(literal.clone())),
             Expression::Operand(Operand::Column(name)) => {
-                let of_type = Type::of(field_named(name, fields)?, fields);
+                let field = field_named(name, fields)?;
+                let of_type = Type::of(field, fields);
+                makeup = Makeup::of(field, of_type);
                 (of_type, Step::Column(name.clone(), of_type))
             }
             Expression::Operation(Operation::Compute(function), parts) => {
@@ -62,6 +79,10 @@ impl<T> Formula<T> {
                     false => Self::bind(part, fields, bind_condition),
                 };
                 let mut parts = parts.iter().enumerate().map(bind_part).collect::<Result<Vec<_>, _>>()?;
+                makeup = match function {
+                    Function::Arithmetic(signs) => Self::give_way(signs, &mut parts),
+                    _ => Self::makeup_of(&parts),
+                };
                 if count > 1 && !matches!(function, Function::Arithmetic(_)) {
                     let values = parts.iter_mut().enumerate().filter(|&(place, _)| !is_condition(place));
                     Self::agree(values.map(|(_, value)| value).collect())?;
@@ -75,7 +96,16 @@ impl<T> Formula<T> {
             }
             condition => (Type::Bool, Step::Condition(bind_condition(condition, fields)?.into())),
         };
-        Ok(Self { of_type, step })
+        let makeup = makeup.if_of(of_type);
+        let whole = Self { of_type, makeup, step };
+        Ok(match of_type.is_string() && is_deeper(expression, DEEPEST_AT_ONCE) {
+            true => Self {
+                of_type,
+                makeup,
+                step: Step::InPieces(whole.into(), with_digits(&expression.columns(), fields)),
+            },
+            false => whole,
+        })
     }
 
     pub fn compute(&self, rows: &impl Rows<T>) -> Result<Computed, Error> {
@@ -87,6 +117,14 @@ impl<T> Formula<T> {
             Step::Literal(literal) => Computed::of_literal(literal, rows.count()),
             Step::Condition(condition) => rows.truths(condition)?,
             Step::Call(function, parts) => call(function, parts.iter().map(|part| part.compute(rows)))?,
+            Step::InPieces(whole, _) if rows.count() <= ROWS_IN_A_PIECE => whole.compute(rows)?,
+            Step::InPieces(whole, columns) => {
+                let piece =
+                    |first| rows.piece(whole, columns, first..rows.count().min(first + ROWS_IN_A_PIECE));
+                Computed::concat(
+                    &(0..rows.count()).step_by(ROWS_IN_A_PIECE).map(piece).collect::<Result<Vec<_>, _>>()?,
+                )
+            }
         };
         Ok(computed.widened(self.of_type))
     }
@@ -98,7 +136,7 @@ impl<T> Formula<T> {
             true => Step::Column(name.clone(), *of_type),
             false => padding::is_padded(name, fields).then(|| Step::Trimmed(name.clone()))?,
         };
-        Some(Self { of_type: self.of_type, step })
+        Some(Self { step, ..*self })
     }
 
     /// Whether some row could make it overflow or fail, where another does not. `of_condition` says that of a condition.
@@ -106,6 +144,7 @@ impl<T> Formula<T> {
         match &self.step {
             Step::Column(..) | Step::Trimmed(_) | Step::Literal(_) => false,
             Step::Condition(condition) => of_condition(condition),
+            Step::InPieces(whole, _) => whole.may_fail(of_condition),
             Step::Call(_, parts) => {
                 let is_float = |part: &Self| matches!(part.of_type, Type::Float | Type::Float32);
                 // A chain of arithmetic is exact until it meets a float.
@@ -115,10 +154,24 @@ impl<T> Formula<T> {
         }
     }
 
+    /// Whether it is the seconds between two times, with or without their sign.
+    pub fn is_time_between(&self) -> bool {
+        match &self.step {
+            Step::Call(Function::Abs, parts) => parts[0].is_time_between(),
+            Step::Call(Function::Arithmetic(_), parts) => {
+                self.of_type == Type::Float
+                    && parts.len() == 2
+                    && parts.iter().all(|part| part.of_type.is_time())
+            }
+            _ => false,
+        }
+    }
+
     fn is_constant(&self) -> bool {
         match &self.step {
             Step::Literal(_) => true,
             Step::Call(_, parts) => parts.iter().all(Self::is_constant),
+            Step::InPieces(whole, _) => whole.is_constant(),
             _ => false,
         }
     }
@@ -138,7 +191,35 @@ impl<T> Formula<T> {
     }
 
     fn literal(literal: Literal) -> Self {
-        Self { of_type: Computed::of_literal(&literal, 0).of_type, step: Step::Literal(literal) }
+        Self {
+            of_type: Computed::of_literal(&literal, 0).of_type,
+            makeup: Makeup::default(),
+            step: Step::Literal(literal),
+        }
+    }
+
+    /// That of a value which is one of some `parts`.
+    pub fn makeup_of<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Makeup
+    where
+        T: 'a,
+    {
+        parts.into_iter().fold(Makeup::default(), |all, part| all.with(None, part.makeup))
+    }
+
+    /// Makes a double of each of the `parts` of a chain of arithmetic at which amounts give way. Returns the makeup of its end.
+    fn give_way(signs: &[Sign], parts: &mut [Self]) -> Makeup {
+        let (mut widest, mut makeup) = (parts[0].of_type, parts[0].makeup);
+        for (&sign, part) in signs.iter().zip(&mut parts[1..]) {
+            makeup = makeup.with(Some(sign), part.makeup);
+            widest = widest.max(part.of_type);
+            if makeup.widened(widest) != widest {
+                (part.of_type, widest) = (Type::Float, Type::Float);
+            } else if sign == Sign::Over && widest <= Type::Decimal {
+                widest = Type::Float;
+            }
+            makeup = makeup.if_of(widest);
+        }
+        makeup
     }
 
     /// Gives the `parts` of a function that chooses among them or compares them one type.
@@ -155,6 +236,7 @@ impl<T> Formula<T> {
             }
         }
         let widest = parts.iter().map(|part| part.of_type).max().expect("a function has parts");
+        let widest = Self::makeup_of(parts.iter().map(|part| &**part)).widened(widest);
         let family = |of_type: Type| (of_type.is_number(), of_type.is_string());
         for part in parts {
             if part.of_type != Type::Null && family(part.of_type) != family(widest) {
@@ -179,5 +261,12 @@ fn for_parts(function: &Function, parts: &[Expression], fields: &[Field]) -> Res
     Ok(if parts.iter().any(is_id) { Function::BestId(better) } else { function.clone() })
 }
 
+fn is_deeper(expression: &Expression, levels: usize) -> bool {
+    expression.parts().iter().any(|part| levels == 0 || is_deeper(part, levels - 1))
+}
+
+/// A formula of strings with more levels than this is computed for so many rows at a time.
+const DEEPEST_AT_ONCE: usize = 3;
+const ROWS_IN_A_PIECE: usize = 1024;
 /// A literal is copied for each row.
 const LONGEST_TEXT: usize = 256;

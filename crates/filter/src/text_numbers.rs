@@ -14,8 +14,8 @@ const SPACERS: &str = "'’ \u{a0}\u{202f}";
 /// What a text may mean as a number.
 #[derive(Clone, Copy)]
 pub struct Sizes {
-    /// With a decimal point, with a decimal comma, and as the seconds of a time of day.
-    readings: [Option<f64>; 3],
+    /// With a decimal point, with a decimal comma, as the seconds of a time of day, and as a short date with its day or its month first.
+    readings: [Option<f64>; 5],
     /// Whether it is a plain number that is compared as an id.
     is_plain_id: bool,
 }
@@ -30,13 +30,14 @@ impl Sizes {
             .ok()
             .filter(|_| !text.contains(char::is_alphabetic) || text.contains(['.', '+', '-']));
         let is_mark = |mark| MINUSES.contains(&mark) || OTHER_MARKS.contains(mark);
-        let digits = text.trim_matches(is_mark);
+        let digits = if is_id { text } else { without_unit(text) }.trim_matches(is_mark);
         if plain.is_none() && !digits.starts_with(|c: char| c.is_ascii_digit()) {
             return None;
         }
         let sign = if text.contains(MINUSES) { -1.0 } else { 1.0 };
         let readings = [amount(digits, '.', ','), amount(digits, ',', '.'), seconds(digits)];
-        let mut readings = readings.map(|size| Some(sign * size?));
+        let [point, comma, clock] = readings.map(|size| Some(sign * size?));
+        let mut readings = [point, comma, clock, short_date(text, true), short_date(text, false)];
         readings[0] = readings[0].or(plain);
         readings
             .iter()
@@ -62,10 +63,42 @@ impl Sizes {
         let [value, other] = [value, other].map(String::from_utf8_lossy);
         Err(Error(format!(
             "`{column}` is text, and comparing '{value:.60}' with '{other:.60}' letter by letter could give a wrong answer; \
-             load numbers that are as plain as -1234.5 with --type COLUMN=decimal, write times of day as 09:05 or 21:05, and \
-             choose codes with starts_with"
+             load numbers that are as plain as -1234.5 with --type COLUMN=decimal, write times of day as 09:05 or 21:05 and \
+             dates as 2026-08-31, and choose codes with starts_with"
         )))
     }
+}
+
+/// `text` without a word that a space parts from it, as in `900.00 USD`, `R$ 900`, `CHF 900` and `900 days 00:00:00`.
+fn without_unit(text: &str) -> &str {
+    let is_currency = |word: &str| {
+        (1..=3).contains(&word.chars().count())
+            && word.chars().all(|it| it.is_ascii_uppercase() || it == '$')
+            && (word.len() == 3 || word.contains('$'))
+    };
+    let is_unit = |word: &str| {
+        is_currency(word)
+            || ["zł", "kr", "Kč", "Ft", "day", "days"].contains(&word.split(' ').next().unwrap_or(word))
+    };
+    match text.split_once([' ', '\u{a0}']) {
+        Some((word, rest)) if is_currency(word) => rest,
+        Some((number, word)) if is_unit(word) => number,
+        _ => text
+            .rsplit_once([' ', '\u{a0}'])
+            .filter(|(_, word)| is_unit(word))
+            .map_or(text, |(number, _)| number),
+    }
+}
+
+/// A number that sorts as a date such as `31-08-22` does. That may be a bank's sort code too, so only its order is doubted.
+fn short_date(text: &str, is_day_first: bool) -> Option<f64> {
+    let date = text.split([' ', 'T']).next()?;
+    let numbers =
+        date.split('-').map(|part| part.parse::<u8>().ok().filter(|_| part.len() <= 2).map(f64::from));
+    let [first, second, year] = numbers.collect::<Option<Vec<_>>>()?.try_into().ok()?;
+    let (day, month) = if is_day_first { (first, second) } else { (second, first) };
+    ((1.0..=31.0).contains(&day) && (1.0..=12.0).contains(&month))
+        .then_some((year * 100.0 + month) * 100.0 + day)
 }
 
 /// Whether `text` is like `+48 601 234 567`. As an amount it would be over ten billion, with a plus and no fraction.
