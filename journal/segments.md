@@ -46,7 +46,7 @@ They are not. **A load that wants to be rid of a segment does not inherit it, an
 compact, and a lost segment, a decayed placement and a short memory all take the path of an ordinary load. The code that carried rows is gone.
 
 - Seven segments of about the new one's size are read again with it. A byte is then written under 3.5 times in a year.
-- So is a segment of which under half was alive in the last snapshot. Judging by tonight's share would make a first `--like` read files that have not changed.
+- So is a segment of which under half is alive. We first judged that by the last snapshot, so that a first `--like` would read no file that has not changed. [That was wrong](bugs/inherited-segments-keep-dead-rows.md).
 - A table of over 128 files has runs of files as its origins, whose bounds went by hashes of their paths. A new day then changed about seven days' runs. A load now keeps the earlier runs that have not changed, and divides only the rest.
 
 ## The coordinator

@@ -23,7 +23,7 @@ from . import lake, tables
 
 GRAPH = "night"
 INPUT = ["--edges", f"s3://{lake.BUCKET}/payments", "--vertices", f"s3://{lake.BUCKET}/accounts"]
-#: Every result is exported with these, and one with all properties.
+#: Every result is exported with these, and one with many more.
 EXPORTED = ["risk", "f7", "note0"]
 
 
@@ -32,6 +32,7 @@ def arguments() -> argparse.Namespace:
     parser.add_argument("--binary", type=Path, default="target/release/phantom", help="the build to try")
     parser.add_argument("--scale", type=float, default=1, help="the share of the full size's rows and files")
     parser.add_argument("--files", type=int, help="so many files, whatever the scale")
+    parser.add_argument("--wide", type=int, default=20, help="how many of the 399 properties one result gets")
     parser.add_argument("--nodes", type=int, default=8)
     parser.add_argument("--memory", default="4GiB")
     parser.add_argument("--scratch", type=Path, help="where the bucket and the nodes' folders go")
@@ -163,12 +164,11 @@ def run(night: Night, args: argparse.Namespace) -> None:
         ended.result()
 
     (riskiest,) = [job["id"] for job in night.ask("jobs") if job["name"] == "riskiest"]
+    wide = tables.PROPERTIES[-args.wide :]
     with night.phase("export"):
         night.ask("export", "--batch", 1, "--with", ",".join(EXPORTED), "--to", f"s3://{lake.BUCKET}/out")
-    with night.phase("export with every column"):
-        night.ask(
-            "export", riskiest, "--with", ",".join(tables.PROPERTIES), "--to", f"s3://{lake.BUCKET}/wide"
-        )
+    with night.phase("export with many columns"):
+        night.ask("export", riskiest, "--with", ",".join(wide), "--to", f"s3://{lake.BUCKET}/wide")
 
     with night.phase("verify") as figures:
         for prefix in ("out", "wide"):
@@ -176,9 +176,9 @@ def run(night: Night, args: argparse.Namespace) -> None:
         results = [table for table in (night.folder / "out").iterdir() if table.is_dir()]
         rows = {table.name: check_properties(table, EXPORTED) for table in results}
         night.ask("verify", batch, "--results", night.folder / "out", *INPUT)
-        figures["wide_rows"] = check_properties(night.folder / "wide/riskiest", tables.PROPERTIES)
+        figures["wide_rows"] = check_properties(night.folder / "wide/riskiest", wide)
         if not 0 < figures["wide_rows"] == rows["riskiest"]:
-            sys.exit("the export with every column has other rows")
+            sys.exit("the export with many columns has other rows")
     print(json.dumps({"verified": True}))
 
 

@@ -6,7 +6,7 @@ import json
 import os
 import subprocess
 import time
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -71,8 +71,12 @@ def fill(tables: Input) -> int:
 
 def download(prefix: str, folder: Path) -> None:
     s3 = client()
-    for page in s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=f"{prefix}/"):
-        for key in (it["Key"] for it in page["Contents"] if not it["Key"].endswith("/")):
-            path = folder / key.removeprefix(f"{prefix}/")
-            path.parent.mkdir(parents=True, exist_ok=True)
-            s3.download_file(BUCKET, key, str(path))
+
+    def get(key: str) -> None:
+        path = folder / key.removeprefix(f"{prefix}/")
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(s3.get_object(Bucket=BUCKET, Key=key)["Body"].read())
+
+    pages = s3.get_paginator("list_objects_v2").paginate(Bucket=BUCKET, Prefix=f"{prefix}/")
+    keys = [it["Key"] for page in pages for it in page["Contents"] if not it["Key"].endswith("/")]
+    list(ThreadPoolExecutor(8).map(get, keys))

@@ -128,6 +128,8 @@ fn parse_root(text: &str) -> Result<String, String> {
 impl Args {
     /// `command` is what would start this process again.
     pub async fn run(self, command: Vec<String>, algorithms: Registry) -> Result<()> {
+        // Planning a load of many files frees arrays of many megabytes, which the heap would keep.
+        phantom_runtime::memory::tune_heap(host::cores(), host::spare_memory());
         let claim = self.common.claim(self.store.etcd.is_empty().then_some("catalogue")).await?;
         let dir = self.common.dir.clone();
         let catalogue = self.catalogue()?.on_runtime(catalogue_runtime()?);

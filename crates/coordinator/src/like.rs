@@ -89,20 +89,23 @@ fn inheritance(view: View, load: &Load, snapshot: &SnapshotRecord) -> Option<Inh
         rows: segment.rows,
         origin_pieces: if is_whole(segment) { &segment.origin_pieces } else { &[] },
     }));
-    let segments = load.source.choose_segments(&load.origins, &snapshot.origins, &offered);
-    let inheritance = Inheritance {
-        segments,
-        edited_segments: snapshot.inherited.len(),
-        vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect(),
-        id_bytes: id_bytes(snapshot),
-        was_hurried: snapshot.was_hurried,
+    let choose = |merges| {
+        let segments = load.source.choose_segments(&load.origins, &snapshot.origins, &offered, merges);
+        (!segments.is_empty()).then(|| Inheritance {
+            segments,
+            edited_segments: snapshot.inherited.len(),
+            vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect(),
+            id_bytes: id_bytes(snapshot),
+            was_hurried: snapshot.was_hurried,
+        })
     };
-    // Reading the files again may take less of a quota, since it leaves out the dead rows.
-    let is_affordable = |user: &String| {
-        let bytes = bytes_with(view, load, user, snapshot, &inheritance);
-        bytes <= load.source.bytes() || users::allow_addition(view, user, load, bytes).is_ok()
+    let Some(user) = &load.user else { return choose(true) };
+    // Merging needs room for some rows twice, and inheriting for the dead ones. The first way that the quota allows is taken.
+    let excess = |way: &Option<Inheritance>| {
+        let bytes = bytes_with(view, load, user, snapshot, way.as_ref());
+        users::allow_addition(view, user, load, bytes).map_or(bytes, |()| 0)
     };
-    (!inheritance.segments.is_empty() && load.user.as_ref().is_none_or(is_affordable)).then_some(inheritance)
+    [choose(true), choose(false), None].into_iter().min_by_key(excess)?
 }
 
 /// About how many bytes a load will add to what its user stores.
@@ -110,7 +113,7 @@ pub fn added_bytes(view: View, load: &Load) -> u64 {
     let with_inheritance = || {
         let user = load.user.as_ref().filter(|_| view.members.ring().machines() > 0)?;
         let snapshot = usable(view, load)?.ok()?;
-        Some(bytes_with(view, load, user, snapshot, &inheritance(view, load, snapshot)?))
+        Some(bytes_with(view, load, user, snapshot, inheritance(view, load, snapshot).as_ref()))
     };
     with_inheritance().unwrap_or_else(|| load.source.bytes())
 }
@@ -120,11 +123,11 @@ fn bytes_with(
     load: &Load,
     user: &str,
     snapshot: &SnapshotRecord,
-    inheritance: &Inheritance,
+    inheritance: Option<&Inheritance>,
 ) -> u64 {
     let offered = Vec::from_iter(snapshot.segments());
-    let segments = inheritance.segments.iter().map(|segment| &offered[segment.place]);
-    let rows = inheritance.origins().map(|(_, tally)| tally.rows).sum();
+    let segments = inheritance.iter().flat_map(|it| &it.segments).map(|segment| &offered[segment.place]);
+    let rows = inheritance.into_iter().flat_map(Inheritance::origins).map(|(_, tally)| tally.rows).sum();
     load.source.bytes_without(rows).saturating_add(users::bytes_of_segments(view, user, load, segments))
 }
 

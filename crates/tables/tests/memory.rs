@@ -286,3 +286,24 @@ fn delta_strings_are_read_unless_they_count_more_lengths_than_rows() {
         assert!(error.contains("more strings than it has rows"), "{error}");
     }
 }
+
+#[test]
+fn the_chunks_of_small_files_take_the_memory_of_their_rows() {
+    let folder = tempfile::tempdir().unwrap();
+    let path = folder.path().join("edges.parquet");
+    let ends = ["src", "dst"].map(|name| (name, Arc::new(Int64Array::from(vec![1])) as ArrayRef));
+    let row = RecordBatch::try_from_iter(ends).unwrap();
+    let mut writer = ArrowWriter::try_new(std::fs::File::create(&path).unwrap(), row.schema(), None).unwrap();
+    writer.write(&row).unwrap();
+    writer.close().unwrap();
+    let csv = folder.path().join("edges.csv");
+    std::fs::write(&csv, "src,dst\n1,1\n").unwrap();
+    for path in [path, csv] {
+        let plan = Input { edges: vec![path.display().to_string()], ..Input::default() }.plan().unwrap();
+        let before = HELD.get();
+        let chunks =
+            Vec::from_iter((0..100).flat_map(|_| plan.edges[0].read_within(ALLOWANCE)).map(Result::unwrap));
+        let held = HELD.get() - before;
+        assert!(chunks.len() == 100 && held < 100 << 10, "{held} bytes for {path:?}");
+    }
+}

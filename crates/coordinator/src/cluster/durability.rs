@@ -30,7 +30,8 @@ impl Cluster {
             info!(%run, "a run's copies are damaged or too close together, so it stores them again");
             return self.store_again(run);
         }
-        let lacking = if attempt.awaits_commit() { self.unmet_needs(attempt) } else { Vec::new() };
+        let mut lacking = if attempt.awaits_commit() { self.needed_objects(attempt) } else { Vec::new() };
+        lacking.retain(|&object| !self.replication.is_durable(object, &self.members));
         if lacking.iter().any(|&object| !self.replication.is_reachable(object, self.members.roster())) {
             // The scheduler knows what to do about work that lacks a shard.
             return self.runs.stop(run, self.members.roster(), &mut self.cx);
@@ -85,7 +86,10 @@ impl Cluster {
 
     /// What must be repaired before the attempts that are running can commit.
     pub(super) fn awaited_objects(&self) -> BTreeSet<Object> {
-        self.runs.attempts().flat_map(|attempt| self.unmet_needs(attempt)).collect()
+        let mut needs =
+            BTreeSet::from_iter(self.runs.attempts().flat_map(|attempt| self.needed_objects(attempt)));
+        needs.retain(|&object| !self.replication.is_durable(object, &self.members));
+        needs
     }
 
     /// Takes in that a node has found its copies of these objects damaged.
@@ -135,10 +139,10 @@ impl Cluster {
         !attempt.is_spoilt && attempt.replicas.iter().all(|nodes| self.members.are_spread(nodes))
     }
 
-    /// Of the other objects without which an attempt's own cannot be read, those that are not durable. A load sees to the
-    /// copies of its splits itself, until it is complete.
-    fn unmet_needs(&self, attempt: &Attempt) -> Vec<Object> {
-        let mut needs = match &attempt.work {
+    /// The other objects without which an attempt's own cannot be read. A load sees to the copies of its splits itself, until it
+    /// is complete.
+    fn needed_objects(&self, attempt: &Attempt) -> Vec<Object> {
+        match &attempt.work {
             Work::Pass(id) => vec![self.passes[*id].record.snapshot.ids()],
             Work::Sum(id) => vec![self.tables.jobs[*id].snapshot.ids()],
             Work::Load(key) if attempt.is_complete() => {
@@ -146,9 +150,7 @@ impl Cluster {
                 load.splits.objects().map(|it| it.object()).chain(load.offered.objects()).collect()
             }
             _ => Vec::new(),
-        };
-        needs.retain(|&object| !self.replication.is_durable(object, &self.members));
-        needs
+        }
     }
 
     /// A pass is rerouted. A sum starts again, and a load is [completed](super::completion) from what it has stored.

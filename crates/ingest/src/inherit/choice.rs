@@ -24,11 +24,13 @@ pub struct OfferedSegment<'a> {
 
 impl Source {
     /// Those of the `offered` segments that a load with these `origins` should inherit, given the `earlier` snapshot's origins.
+    /// Unless it `merges`, it inherits as many small ones as it can.
     pub fn choose_segments(
         &self,
         origins: &[Origin],
         earlier: &[OriginRecord],
         offered: &[OfferedSegment],
+        merges: bool,
     ) -> Vec<InheritedSegment> {
         let blank = |(place, offered): (usize, &OfferedSegment)| Candidate {
             segment: InheritedSegment {
@@ -58,7 +60,8 @@ impl Source {
 
         candidates.sort_by_key(|candidate| std::cmp::Reverse(candidate.bytes));
         let sizes = Vec::from_iter(candidates.iter().map(|candidate| candidate.bytes));
-        candidates.truncate(how_many_stay(&sizes, origins.iter().map(|origin| origin.bytes).sum()));
+        let all = origins.iter().map(|origin| origin.bytes).sum();
+        candidates.truncate(if merges { how_many_stay(&sizes, all) } else { MOST_SEGMENTS });
         candidates.sort_by_key(|candidate| candidate.segment.place);
         candidates.into_iter().map(|candidate| candidate.segment).collect()
     }

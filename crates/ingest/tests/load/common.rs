@@ -338,7 +338,7 @@ impl Snapshot {
     fn lend(&self, source: &Source, origins: &[Origin]) -> Option<Inheritance> {
         let offered =
             self.segments.iter().map(|it| OfferedSegment { rows: it.rows, origin_pieces: &it.origin_pieces });
-        let segments = source.choose_segments(origins, &self.origins, &Vec::from_iter(offered));
+        let segments = source.choose_segments(origins, &self.origins, &Vec::from_iter(offered), true);
         (!segments.is_empty()).then(|| Inheritance {
             segments,
             edited_segments: self.segments.len() - 1,
