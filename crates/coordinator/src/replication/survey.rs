@@ -20,6 +20,8 @@ pub struct Survey {
     reachable: BTreeMap<ArrangementId, bool>,
     short_shards: BTreeMap<ArrangementId, usize>,
     absent_holders: BTreeMap<Absence, Option<BTreeSet<NodeId>>>,
+    /// By arrangement, and by the departed nodes that count too.
+    machines: BTreeMap<(ArrangementId, Vec<NodeId>), Vec<String>>,
     waits: BTreeMap<RunId, Option<String>>,
 }
 
@@ -97,7 +99,11 @@ impl Survey {
         let Some(entry) = replication.inventory.get(output) else { return Vec::new() };
         let mut departed = replication.inventory.departed_holders(output).peekable();
         let still_count = departed.peek().is_some() && self.short_shards(&entry.arrangement, members) > 0;
-        let holders = entry.arrangement.holders().chain(departed.filter(|_| still_count));
+        let key = (entry.arrangement.id(), Vec::from_iter(departed.filter(|_| still_count)));
+        if let Some(known) = self.machines.get(&key) {
+            return known.clone();
+        }
+        let holders = entry.arrangement.holders().chain(key.1.iter().copied());
         let roster = members.roster();
         let is_down = |node| {
             roster.contains(node)
@@ -108,7 +114,7 @@ impl Survey {
             (members.standing(node).copies_count() || is_down(node)) && !roster.process(node).spot
         });
         let machines: BTreeSet<_> = counted.map(|node| &roster.process(node).machine).collect();
-        machines.into_iter().cloned().collect()
+        self.machines.entry(key).or_insert(machines.into_iter().cloned().collect()).clone()
     }
 
     /// How many of an object's shards are on too few machines, or in too few racks, whose disks answer.

@@ -304,7 +304,11 @@ impl Cluster {
         let mut outcomes = futures::future::join_all(nodes).await;
         outcomes.dedup();
         assert_eq!(outcomes.len(), 1, "{outcomes:?}");
-        let summary = outcomes.remove(0)?;
+        // As the leader does, which alone has the whole plan.
+        let summary = outcomes.remove(0).map_err(|error| match error {
+            Error::Input(message) => Error::Input(source.name_file_in(&message)),
+            other => other,
+        })?;
         let mut pieces = std::mem::take(&mut *pieces.lock());
         let records = source.record_origins(&own_origins, &summary.tallies, origins.inheritance.as_ref());
         let inherited = origins.inheritance.iter().flat_map(|it| &it.segments);

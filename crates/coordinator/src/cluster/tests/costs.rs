@@ -30,7 +30,7 @@ pub fn census_of(edges: u64, times: f64, peers: &Peers) -> Census {
     let shards = peers.ranks.iter().filter(|&&rank| rank as usize == peers.rank).count();
     let share = shards as f64 / peers.ranks.len() as f64 * if peers.rank == 0 { FULLEST } else { 1.0 };
     let held = edges as f64 * share.min(1.0);
-    let doublings = (nodes as f64).log2();
+    let doublings = (nodes as f64).log2().min(SLOTS_AN_EDGE.len() as f64 - 1.0);
     let [fewer, more] = [doublings.floor(), doublings.ceil()].map(|it| SLOTS_AN_EDGE[it as usize]);
     let slots = held * times * (fewer + (more - fewer) * doublings.fract());
     Census {

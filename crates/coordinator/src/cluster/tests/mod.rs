@@ -209,6 +209,8 @@ struct Rig {
     /// What they say of the passes that they finish from now on.
     report: PassReport,
     loads_hang: bool,
+    /// Whether the leader acts after each report of a modelled pass, as a real one may.
+    is_eager: bool,
     /// While this is set, the tasks that fetch something are kept in it, each with its node.
     held_repairs: Option<Vec<(usize, RepairTask)>>,
     /// While this is set, the reports of layouts that are built are kept in it.
@@ -288,6 +290,7 @@ impl Rig {
             is_lifted: false,
             report: PassReport::default(),
             loads_hang: false,
+            is_eager: false,
             held_repairs: None,
             held_builds: None,
             seats: BTreeMap::new(),

@@ -342,10 +342,13 @@ impl Run {
 }
 
 impl Rig {
-    /// The leader acts on these at its next tick.
+    /// The leader acts on these at its next tick, unless it is eager.
     fn tell_all(&mut self, run: RunId, events: Vec<(usize, Event)>) {
         for (node, event) in events {
-            self.cluster.hear(self.sessions[node], Report::Run(run, event));
+            match self.is_eager {
+                true => self.tell(node, Report::Run(run, event)),
+                false => self.cluster.hear(self.sessions[node], Report::Run(run, event)),
+            }
         }
     }
 }

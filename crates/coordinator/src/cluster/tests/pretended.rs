@@ -146,15 +146,16 @@ impl Rig {
     /// The member that has these `routes` stores its part of an object, and says where that is synced.
     pub(super) fn store(&mut self, object: Object, pieces: u32, routes: &[Route]) {
         let mut synced = Synced::default();
+        let mut shards_at = BTreeMap::<_, Vec<_>>::new();
+        for route in routes {
+            let replicas = route.replicas().into_iter().flat_map(|replicas| replicas.iter());
+            replicas.for_each(|address| shards_at.entry(address).or_default().push(route.shard));
+        }
         for (&node, address) in &self.addresses {
-            let is_here = |route: &&Route| route.replicas().is_ok_and(|replicas| replicas.contains(address));
-            let shards = routes.iter().filter(is_here).map(|route| route.shard);
-            self.disks[node].extend(shards.clone().map(|shard| ((object, shard), pieces)));
-            let mut holdings =
-                shards.map(|shard| Holding { object, shard, pieces: pieces.count_ones() }).peekable();
-            if holdings.peek().is_some() {
-                synced.add(address.clone(), holdings);
-            }
+            let Some(shards) = shards_at.get(address) else { continue };
+            self.disks[node].extend(shards.iter().map(|&shard| ((object, shard), pieces)));
+            let holding = |&shard: &u32| Holding { object, shard, pieces: pieces.count_ones() };
+            synced.add(address.clone(), shards.iter().map(holding));
         }
         let run = RunId(object.run);
         let member = |route: &Route| {

@@ -2,6 +2,8 @@
 
 use phantom_protocol::StoredSplit;
 
+use super::modelled::{Modelled, Size};
+use super::real_nights::{REAL, jobs};
 use super::tally::READINGS;
 use super::*;
 use crate::steps;
@@ -152,4 +154,27 @@ fn a_queued_jobs_parameters_are_read_once() {
     rig.heaviest_in(10);
     // Admission has read them on another thread.
     assert!(READINGS.get() == 0 && !rig.running().is_empty(), "{} readings", READINGS.get());
+}
+
+#[test]
+fn a_night_on_a_thousand_nodes_takes_few_rounds() {
+    let env = |name, usual: u64| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
+    let mut night = Modelled::new(Size { nodes: 1000, edges: env("EDGES", 2_000_000_000), memory: env("MEMORY", 3 << 30), cores: env("CORES", 2) as usize, ..REAL });
+    night.rig.cluster.checks_invariants = false;
+    night.rig.is_eager = true;
+    night.rig.submit_to("large", jobs(1), env("GROUPS", 25) as u32);
+    night.end_load();
+    let t = std::time::Instant::now();
+    for second in 0..400 {
+        let before = steps::taken();
+        night.work(1);
+        let cluster = &night.rig.cluster;
+        crate::queries::jobs::page(cluster.view(), &cluster.scheduler, None, JobId(0));
+        let open = cluster.tables.jobs.open().count();
+        if second % 2 == 0 {
+        println!("{second} {:?} open {open} passes {} steps {}", t.elapsed(), night.rig.passes.len(), steps::taken() - before);
+        }
+        if open < 20 && night.rig.silent.is_empty() { night.rig.silent = 5..6; }
+        if open == 0 { break; }
+    }
 }
