@@ -116,8 +116,8 @@ pub struct Config {
     pub longest_absence: Duration,
     /// How long a blank catalogue waits for the running nodes of a lost one, however many new nodes have joined.
     pub founding_wait: Duration,
-    /// Whether other hosts can reach it, whose nodes may boot at any time. A blank catalogue then takes no stranger for a stray, and
-    /// no single rack for a new cluster.
+    /// Whether other hosts can reach it, whose nodes may boot at any time. A blank catalogue then founds a cluster only on the
+    /// operator's word.
     pub is_beyond_loopback: bool,
     /// The operator's word that the loss for which a restore or a leader has named this term is given up.
     pub abandoned_term: u64,
@@ -220,7 +220,14 @@ pub fn start(
     let callers = Arc::new(sessions::Callers::default());
     let noted_callers = callers.clone();
     let server = Server::new().sessions(move |orders, reports| {
-        sessions::serve(answering.leadership().ok(), noted_callers.clone(), orders, reports, failure_timeout)
+        let answering = answering.clone();
+        sessions::serve(
+            move || answering.leadership().ok(),
+            noted_callers.clone(),
+            orders,
+            reports,
+            failure_timeout,
+        )
     });
     let catalogue = catalogue.with_terms_after(config.abandoned_term).with_seed(config.seed);
     // Nodes that are looking for a leader will show it what the store has forgotten, and give that back.
@@ -245,6 +252,7 @@ pub fn start(
             )
             .await?;
             *leading.leadership.lock() = Some(leadership.clone());
+            callers.lead_taken.notify_waiters();
             tokio::select! {
                 biased;
                 ended = term => ended?,

@@ -81,13 +81,14 @@ impl Cluster {
             Report::Witnessed(stamp) => self.on_witnessed(node, stamp),
             Report::Kept(_) | Report::LacksBase | Report::WantsBase | Report::TailRoom(_) => {}
             Report::Permit(_) => {}
-            Report::Hello(_) | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
+            Report::Hello(_) | Report::Waiting | Report::Callers(_) | Report::Tail(_) => self.fail_node(node),
             Report::Silent(peer, silence) => self.on_silent_peer(node, &peer, silence),
             Report::Probed(peer, reached) => {
                 if let Some(peer) = self.members.roster().at(&peer).filter(|_| reached) {
                     self.members.note_reached(node, peer);
                 }
                 if self.members.note_probe(node, &peer, reached, &mut self.cx) {
+                    self.runs.explain_network_faults();
                     self.reconcile_standings();
                     self.members.probe_from_spot_nodes(&mut self.cx);
                 }
@@ -135,6 +136,9 @@ impl Cluster {
         // Only the catalogue knows from now on that its folder was blank or old, and the keepers get no write before a stamp.
         if self.members.roster().awaits_repair(node) && self.history.is_sound() {
             self.history.stamp(&mut self.tables.root, &mut self.cx);
+        }
+        if self.members.roster().has_stand_in(node) {
+            self.replication.note_stand_in(node);
         }
         self.replication.add_node(node, &hello.stock, self.cx.now());
         self.attribute_crash(node, hello.crash.as_deref());

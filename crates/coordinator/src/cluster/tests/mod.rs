@@ -9,6 +9,7 @@ mod away;
 mod backfill;
 mod bad_disks;
 mod bounds;
+mod busy;
 mod bypass;
 mod calls;
 mod certainty;
@@ -20,6 +21,7 @@ mod copies;
 mod costs;
 mod crashes;
 mod crowd;
+mod custody;
 mod cut_off;
 mod dealing;
 mod departures;
@@ -215,6 +217,8 @@ struct Rig {
     held_repairs: Option<Vec<(usize, RepairTask)>>,
     /// While this is set, the reports of layouts that are built are kept in it.
     held_builds: Option<Vec<(usize, Report)>>,
+    /// While this is set, the probes that are ordered are kept in it, each with its prober.
+    unanswered_probes: Option<Vec<(usize, usize)>>,
     /// The seat that each node was last given, and whether it has been told to keep its part.
     seats: BTreeMap<usize, (phantom_protocol::Peers, bool)>,
     /// The nodes that have been told to prepare a seat, each with its rank.
@@ -239,6 +243,8 @@ struct Rig {
     hung: Vec<usize>,
     /// The nodes that say that their disks have no room.
     full: Vec<usize>,
+    /// The objects of which members of loads have made sure of their own copies, each with the node.
+    read_back: Vec<(usize, Object)>,
     /// The nodes that have been called ready.
     ready: Vec<usize>,
     /// The passes that nodes are running, with each member's order.
@@ -293,6 +299,7 @@ impl Rig {
             is_eager: false,
             held_repairs: None,
             held_builds: None,
+            unanswered_probes: None,
             seats: BTreeMap::new(),
             prepared: Vec::new(),
             link_speed: None,
@@ -305,6 +312,7 @@ impl Rig {
             silent: 0..0,
             hung: Vec::new(),
             full: Vec::new(),
+            read_back: Vec::new(),
             ready: Vec::new(),
             sums: BTreeMap::new(),
             asked_to_save: Vec::new(),
