@@ -174,7 +174,8 @@ pub struct JobStatus {
     #[serde(default)]
     pub pieces: u32,
     /// The machines that hold parts of its output.
-    pub stored_on: Vec<String>,
+    #[schema(value_type = Vec<String>)]
+    pub stored_on: std::sync::Arc<[String]>,
     /// Why it failed, why it cannot start yet, or that its output was lost.
     pub error: Option<String>,
     /// Whether its output is lost, and its last rerun has given no other. It stays `done`, since that output may return.

@@ -2,7 +2,7 @@
 //! then keeps it, whatever becomes of the attempt.
 //!
 //! An object takes one split at a time, so as many are open as splits are read at once. It is sealed between two splits, once it is
-//! large or old beside what the node has stored so far. So objects are few, yet they spread evenly and a failed attempt loses little.
+//! large or old beside what the node has stored so far, or the last has ended. So objects are few, yet they spread evenly and a failed attempt loses little.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -43,6 +43,8 @@ struct State {
     busy: BTreeMap<usize, OpenObject>,
     idle: Vec<OpenObject>,
     begun: usize,
+    /// How many of the node's splits have yet to end.
+    left: usize,
     /// Of all splits so far.
     bytes: u64,
     syncing: JoinSet<Result<(), Failure>>,
@@ -60,7 +62,9 @@ struct OpenObject {
 
 impl SplitWriter {
     pub fn new(run: &Run, order: &Load, upload: Upload) -> Self {
-        Self { run: run.clone(), upload, routes: order.routes.clone(), state: Mutex::default() }
+        let of_vertices = order.splits.partition_point(|&split| split < order.source.edge_splits().start);
+        let state = State { left: of_vertices.saturating_sub(order.stored_splits.len()), ..State::default() };
+        Self { run: run.clone(), upload, routes: order.routes.clone(), state: state.into() }
     }
 
     /// A split's pieces are numbered from 0, and may come in any order.
@@ -103,6 +107,10 @@ impl SplitWriter {
             self.seal(object, &mut state);
         } else {
             state.idle.push(object);
+        }
+        state.left = state.left.saturating_sub(1);
+        if state.left == 0 {
+            self.seal_all(&mut state);
         }
         state.await_syncs(MOST_SYNCING).await
     }

@@ -4,6 +4,7 @@
 //! all of those lie on the same nodes, so a [`Survey`] looks once at each arrangement of copies and remembers the answer.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use phantom_protocol::RunId;
 use phantom_storage::Object;
@@ -21,7 +22,7 @@ pub struct Survey {
     short_shards: BTreeMap<ArrangementId, usize>,
     absent_holders: BTreeMap<Absence, Option<BTreeSet<NodeId>>>,
     /// By arrangement, and by the departed nodes that count too.
-    machines: BTreeMap<(ArrangementId, Vec<NodeId>), Vec<String>>,
+    machines: BTreeMap<(ArrangementId, Vec<NodeId>), Arc<[String]>>,
     waits: BTreeMap<RunId, Option<String>>,
 }
 
@@ -95,8 +96,8 @@ impl Survey {
         replication: &Replication,
         output: Object,
         members: &Membership,
-    ) -> Vec<String> {
-        let Some(entry) = replication.inventory.get(output) else { return Vec::new() };
+    ) -> Arc<[String]> {
+        let Some(entry) = replication.inventory.get(output) else { return Arc::default() };
         let mut departed = replication.inventory.departed_holders(output).peekable();
         let still_count = departed.peek().is_some() && self.short_shards(&entry.arrangement, members) > 0;
         let key = (entry.arrangement.id(), Vec::from_iter(departed.filter(|_| still_count)));

@@ -120,7 +120,7 @@ impl Listing {
         for mut job in page.jobs.into_iter().filter(|job| job.id <= self.last) {
             if self.is_brief {
                 job.spec = None;
-                job.stored_on.clear();
+                job.stored_on = Default::default();
             }
             if self.listed > 0 {
                 text.push(b',');

@@ -19,7 +19,7 @@ fn the_others_start_again_at_once_and_the_eviction_does_not_interrupt_them() {
     assert_eq!(rig.hush(3..4, 7), 3);
     assert_eq!(rig.passes.keys().copied().collect::<Vec<_>>(), [second]);
     rig.finish();
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1", "m2"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0", "m1", "m2"]);
 }
 
 #[test]

@@ -59,7 +59,7 @@ fn a_node_with_an_old_disk_is_credited_only_with_what_it_has() {
     rig.kill(1);
     rig.disks[1] = old;
     rig.start(1);
-    assert_eq!(rig.job(1).stored_on, ["m0"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0"]);
     rig.wait(1);
     assert_two_copies(&rig, 0..2);
 }
@@ -283,7 +283,7 @@ fn an_output_is_shown_on_machines_that_may_only_be_reconnecting_but_not_for_ever
     rig.wait(5);
     assert_eq!(rig.job(1).stored_on.len(), 4);
     rig.wait(5);
-    assert_eq!(rig.job(1).stored_on, ["m0"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0"]);
 }
 
 #[test]
@@ -291,7 +291,7 @@ fn a_dead_machine_is_not_shown_once_its_copies_are_rebuilt() {
     let mut rig = one_job_done(4);
     rig.kill(3);
     rig.wait(1);
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1", "m2"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0", "m1", "m2"]);
 }
 
 #[test]

@@ -165,7 +165,7 @@ fn an_output_that_was_stored_on_a_lost_machine_is_not_committed_until_it_is_stor
 
     rig.finish_on(2, run, &members[&2]);
     let done = rig.cluster.job_statuses().into_iter().find(|job| job.state == JobState::Done).unwrap();
-    assert_eq!(done.stored_on, ["m1", "m2", "m3"]);
+    assert_eq!(*done.stored_on, ["m1", "m2", "m3"]);
     let report = rig.cluster.job_report(done.id).unwrap();
     assert_eq!(report.jobs_in_pass as usize, members[&2].jobs.len());
 }

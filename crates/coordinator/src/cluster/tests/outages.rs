@@ -69,7 +69,7 @@ fn while_most_disks_hang_their_copies_do_not_count_and_jobs_wait() {
     let status = rig.cluster.status();
     assert!(status.nodes.iter().all(|node| node.state == ProcessState::Up && node.failures == 0));
     assert!(status.under_replicated > 0);
-    assert_eq!((rig.job(1).stored_on, rig.job(1).error), (vec!["m2".to_owned()], None));
+    assert_eq!((rig.job(1).stored_on.to_vec(), rig.job(1).error), (vec!["m2".to_owned()], None));
     assert_eq!(rig.job(2).state, JobState::Queued);
     let copies = BTreeMap::from_iter(rig.disks.iter().flatten());
     assert_eq!(rig.disks[2].len(), copies.len(), "the sound disk has saved all that could be read");
@@ -86,7 +86,7 @@ fn while_most_disks_hang_the_sound_ones_get_two_copies_before_any_that_must_come
     rig.tasks.clear();
     rig.hang(0..3);
     rig.wait(30);
-    assert_eq!((rig.job(1).stored_on, rig.under_replicated()), (vec!["m3".into(), "m4".into()], 0));
+    assert_eq!((rig.job(1).stored_on.to_vec(), rig.under_replicated()), (vec!["m3".into(), "m4".into()], 0));
     let is_hung = |holder: &Address| (0..3).any(|node| address(node) == *holder);
     for task in &rig.tasks {
         assert!(task.fetch.is_sorted_by_key(|want| want.holders.iter().any(is_hung)));
@@ -158,7 +158,7 @@ fn jobs_and_loads_wait_while_one_disk_of_three_cannot_store_and_another_machine_
         rig.tell(2, Report::Probed(address(1), true));
         rig.wait(1);
         rig.finish();
-        assert_eq!(rig.job(1).stored_on, ["m1", "m2"]);
+        assert_eq!(*rig.job(1).stored_on, ["m1", "m2"]);
     }
 }
 
@@ -180,7 +180,7 @@ fn a_draining_node_works_in_place_of_a_disk_that_cannot_store() {
     rig.submit(vec![lone(0, "a")]);
     rig.refuse_writes(0, FULL, 10);
     rig.finish();
-    assert_eq!(rig.job(1).stored_on, ["m1", "m2"]);
+    assert_eq!(*rig.job(1).stored_on, ["m1", "m2"]);
 }
 
 #[test]

@@ -136,7 +136,7 @@ fn a_sum_that_is_interrupted_starts_again_from_the_same_pieces() {
     rig.wait(1);
     assert_eq!((rig.passes.len(), rig.job(1).state), (0, JobState::Running));
     assert_eq!(add_up_on(&mut rig, |_| true), terms);
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1", "m2"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0", "m1", "m2"]);
 }
 
 #[test]

@@ -80,7 +80,7 @@ fn spot_nodes_compute_but_keep_nothing_and_are_forgotten_when_they_have_gone() {
     rig.submit_to("g", vec![lone(0, "a")], 1);
     assert_eq!(rig.pass().1.len(), 6);
     rig.finish();
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1", "m2"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0", "m1", "m2"]);
     assert!(rig.copies_on(3..6).is_empty() && rig.spans_racks());
 
     (3..6).for_each(|node| rig.kill(node));

@@ -71,7 +71,7 @@ fn one_nodes_word_makes_its_whole_machine_a_spot_machine() {
     rig.wait(10);
     rig.submit(vec![lone(0, "a")]);
     rig.finish();
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0", "m1"]);
     assert!(rig.copies_on(2..4).is_empty());
 }
 
@@ -186,7 +186,7 @@ fn a_machine_stores_again_once_its_spot_node_has_long_been_gone() {
     rig.wait(70);
     rig.submit(vec![lone(0, "a")]);
     rig.finish();
-    assert_eq!(rig.job(1).stored_on, ["m0", "m1"]);
+    assert_eq!(*rig.job(1).stored_on, ["m0", "m1"]);
 }
 
 #[test]

@@ -1,6 +1,7 @@
 //! What the leader does for an event does not grow with a table's files, the results that are kept, or the text of queued jobs.
 
 use phantom_protocol::StoredSplit;
+use phantom_runtime::memory::allocations_of_this_thread;
 
 use super::modelled::{Modelled, Size};
 use super::real_nights::{REAL, jobs};
@@ -157,24 +158,19 @@ fn a_queued_jobs_parameters_are_read_once() {
 }
 
 #[test]
-fn a_night_on_a_thousand_nodes_takes_few_rounds() {
-    let env = |name, usual: u64| std::env::var(name).map_or(usual, |it: String| it.parse().unwrap());
-    let mut night = Modelled::new(Size { nodes: 1000, edges: env("EDGES", 2_000_000_000), memory: env("MEMORY", 3 << 30), cores: env("CORES", 2) as usize, ..REAL });
+fn a_night_on_a_thousand_nodes_is_listed_without_a_step_for_each_job_and_machine() {
+    let mut night =
+        Modelled::new(Size { nodes: 1000, edges: 2_000_000_000, memory: 3 << 30, cores: 2, ..REAL });
     night.rig.cluster.checks_invariants = false;
     night.rig.is_eager = true;
-    night.rig.submit_to("large", jobs(1), env("GROUPS", 25) as u32);
+    night.rig.submit_to("large", jobs(1), 25);
     night.end_load();
-    let t = std::time::Instant::now();
-    for second in 0..400 {
-        let before = steps::taken();
-        night.work(1);
-        let cluster = &night.rig.cluster;
-        crate::queries::jobs::page(cluster.view(), &cluster.scheduler, None, JobId(0));
-        let open = cluster.tables.jobs.open().count();
-        if second % 2 == 0 {
-        println!("{second} {:?} open {open} passes {} steps {}", t.elapsed(), night.rig.passes.len(), steps::taken() - before);
-        }
-        if open < 20 && night.rig.silent.is_empty() { night.rig.silent = 5..6; }
-        if open == 0 { break; }
-    }
+    night.finish();
+
+    let cluster = &night.rig.cluster;
+    let before = allocations_of_this_thread();
+    let page = crate::queries::jobs::page(cluster.view(), &cluster.scheduler, None, JobId(0));
+    let allocations = allocations_of_this_thread() - before;
+    assert!(page.jobs.len() == 200 && page.jobs.iter().all(|job| job.stored_on.len() > 900));
+    assert!(allocations < 20_000, "{allocations} allocations");
 }

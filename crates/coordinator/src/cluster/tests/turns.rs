@@ -31,7 +31,7 @@ fn jobs_share_a_pass_and_identical_ones_a_lane() {
     assert_eq!((rig.passes.len(), rig.pass().1[&0].jobs.len()), (1, 2));
     rig.finish();
     rig.act(|cluster| cluster.remove_job(JobId(1))).unwrap();
-    assert_eq!(rig.job(3).stored_on, ["m0", "m1"]);
+    assert_eq!(*rig.job(3).stored_on, ["m0", "m1"]);
 }
 
 #[test]
