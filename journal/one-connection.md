@@ -219,7 +219,7 @@ With 1,000 nodes, 400,000 splits stored singly, 73,000 results and 240 queued jo
 Part 7 came first, since it makes most of part 8 small: 400,000 files are some thousands of objects, and at most tens of thousands at 3 TB.
 
 - **An object takes one split at a time,** so a node has as many open as it reads at once. Its pieces stay contiguous, and it is never larger than its limit and one split.
-- **It is sealed at a quarter** of what the node has stored so far (4 to 256 MiB), at a quarter of the attempt's age (1 to 30 s), or at 2,048 pieces. Fixed limits of 256 MiB and 30 s would have put a small table on a few pairs of disks,
+- **It is sealed at a quarter** of what the node has stored so far (4 to 256 MiB), at a quarter of the attempt's age (1 to 30 s), at 2,048 pieces, or with the node's last split. Fixed limits of 256 MiB and 30 s would have put a small table on a few pairs of disks,
   and cost a short load all its progress. A failed attempt loses up to a quarter of its reading.
 - `StoredSplit::pieces` and `bytes` are the object's, as they always were, so receipts, repair, scrub and drains did not change. A snapshot's record lists its splits by object, in about 20 bytes each where it took 60.
   Quotas count whole objects.

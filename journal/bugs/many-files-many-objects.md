@@ -23,4 +23,29 @@ Small splits now also share objects, so the 10,000 files above made about a hund
 
 ## Planning
 
-A load of 87,600 files of edges takes 287 MiB of the coordinator, where 128 are documented. On three nodes of 128 MiB it fails, and blames one file's footer. This part is still open.
+A load of 87,600 files of edges took 287 MiB of the coordinator, where 128 are documented. On three nodes of 128 MiB it failed, and blamed one file's footer.
+
+| where | cause | fix |
+|---|---|---|
+| nodes | Each file's one row was decoded into a batch with room for a whole chunk, and the loader held thousands of those | A batch has room only for its row group. That load now succeeds |
+| the coordinator | Each share and each encoding of the plan copied every file's description | Splits share it. The growth fell to 169 MiB |
+| the coordinator | Its heap kept the large arrays of the listing and the surveys | It is tuned as a node's is. The growth fell to 134 MiB |
+
+`the_chunks_of_small_files_take_the_memory_of_their_rows` in `tables` tests the first. [What is left](small-things-cost-a-call-each.md) is open.
+
+## Segments, the directory of ids and the index of rows
+
+They do not have this mistake. These are the core-seconds of three nodes and their leader, in a debug build on a busy host, with string ids and 40 days of edges. After six nights `--like` each other a snapshot has seven segments.
+
+| | 4e5 edges | 4e6 edges | 4e5, seven segments | 4e6, seven segments |
+|---|---|---|---|---|
+| the load | 0.97 | 8.0 | 1.1 | 3.7 |
+| the first `vertex`, and the second | 0.03, 0.00 | 0.04, 0.03 | 0.01, 0.02 | 0.08, 0.02 |
+| the first `edges --at`, and the second | 0.26, 0.02 | 0.76, 0.01 | 0.88, 0.01 | 2.2, 0.01 |
+| the first search of two hops with `edge_where`, and the second | 0.48, 0.05 | 4.0, 0.06 | 0.38, 0.02 | 3.7, 0.07 |
+| a job of `rows` | 0.29 | 1.7 | 0.30 | 2.2 |
+
+## A night on 1,000 nodes
+
+A real leader's thread was saturated while many clients polled `jobs`. In a model of that night, with 25 groups and 200 jobs, the scheduler took under 5% of the samples. One listing took about 20 ms, since it copied
+the names of 1,000 machines for each job. Jobs whose outputs lie alike now share one list. The answer still has all those names, unless it is asked to be brief.
