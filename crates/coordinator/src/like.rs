@@ -10,7 +10,7 @@ use phantom_protocol::{Like, Peers, ShardSize, StoredSplit};
 use phantom_tables::Run;
 
 use crate::placement::{ByShard, Ring};
-use crate::queries::results;
+use crate::queries::{results, users};
 use crate::tables::records::{SegmentRecord, SnapshotRecord};
 use crate::view::View;
 use crate::work::{Load, NOT_PLACED, Offered};
@@ -89,14 +89,46 @@ fn inheritance(view: View, load: &Load, snapshot: &SnapshotRecord) -> Option<Inh
         rows: segment.rows,
         origin_pieces: if is_whole(segment) { &segment.origin_pieces } else { &[] },
     }));
-    let segments = load.source.choose_segments(&load.origins, &snapshot.origins, &offered);
-    (!segments.is_empty()).then(|| Inheritance {
-        segments,
-        edited_segments: snapshot.inherited.len(),
-        vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect(),
-        id_bytes: id_bytes(snapshot),
-        was_hurried: snapshot.was_hurried,
-    })
+    let choose = |merges| {
+        let segments = load.source.choose_segments(&load.origins, &snapshot.origins, &offered, merges);
+        (!segments.is_empty()).then(|| Inheritance {
+            segments,
+            edited_segments: snapshot.inherited.len(),
+            vertices: snapshot.shape.shards.iter().map(|&ShardSize(vertices, _)| vertices).collect(),
+            id_bytes: id_bytes(snapshot),
+            was_hurried: snapshot.was_hurried,
+        })
+    };
+    let Some(user) = &load.user else { return choose(true) };
+    // Merging needs room for some rows twice, and inheriting for the dead ones. The first way that the quota allows is taken.
+    let excess = |way: &Option<Inheritance>| {
+        let bytes = bytes_with(view, load, user, snapshot, way.as_ref());
+        users::allow_addition(view, user, load, bytes).map_or(bytes, |()| 0)
+    };
+    [choose(true), choose(false), None].into_iter().min_by_key(excess)?
+}
+
+/// About how many bytes a load will add to what its user stores.
+pub fn added_bytes(view: View, load: &Load) -> u64 {
+    let with_inheritance = || {
+        let user = load.user.as_ref().filter(|_| view.members.ring().machines() > 0)?;
+        let snapshot = usable(view, load)?.ok()?;
+        Some(bytes_with(view, load, user, snapshot, inheritance(view, load, snapshot).as_ref()))
+    };
+    with_inheritance().unwrap_or_else(|| load.source.bytes())
+}
+
+fn bytes_with(
+    view: View,
+    load: &Load,
+    user: &str,
+    snapshot: &SnapshotRecord,
+    inheritance: Option<&Inheritance>,
+) -> u64 {
+    let offered = Vec::from_iter(snapshot.segments());
+    let segments = inheritance.iter().flat_map(|it| &it.segments).map(|segment| &offered[segment.place]);
+    let rows = inheritance.into_iter().flat_map(Inheritance::origins).map(|(_, tally)| tally.rows).sum();
+    load.source.bytes_without(rows).saturating_add(users::bytes_of_segments(view, user, load, segments))
 }
 
 fn named<'a>(view: View<'a>, load: &Load) -> Option<&'a SnapshotRecord> {

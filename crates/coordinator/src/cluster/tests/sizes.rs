@@ -1,7 +1,10 @@
 //! What the leader does for an event does not grow with a table's files, the results that are kept, or the text of queued jobs.
 
 use phantom_protocol::StoredSplit;
+use phantom_runtime::memory::allocations_of_this_thread;
 
+use super::modelled::{Modelled, Size};
+use super::real_nights::{REAL, jobs};
 use super::tally::READINGS;
 use super::*;
 use crate::steps;
@@ -152,4 +155,22 @@ fn a_queued_jobs_parameters_are_read_once() {
     rig.heaviest_in(10);
     // Admission has read them on another thread.
     assert!(READINGS.get() == 0 && !rig.running().is_empty(), "{} readings", READINGS.get());
+}
+
+#[test]
+fn a_night_on_a_thousand_nodes_is_listed_without_a_step_for_each_job_and_machine() {
+    let mut night =
+        Modelled::new(Size { nodes: 1000, edges: 2_000_000_000, memory: 3 << 30, cores: 2, ..REAL });
+    night.rig.cluster.checks_invariants = false;
+    night.rig.is_eager = true;
+    night.rig.submit_to("large", jobs(1), 25);
+    night.end_load();
+    night.finish();
+
+    let cluster = &night.rig.cluster;
+    let before = allocations_of_this_thread();
+    let page = crate::queries::jobs::page(cluster.view(), &cluster.scheduler, None, JobId(0));
+    let allocations = allocations_of_this_thread() - before;
+    assert!(page.jobs.len() == 200 && page.jobs.iter().all(|job| job.stored_on.len() > 900));
+    assert!(allocations < 20_000, "{allocations} allocations");
 }
