@@ -21,19 +21,20 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use phantom_api::{ErrorKind, Moment, Result, Status};
 use phantom_catalogue::{Backup, BasePart, Contents, Deposed, Leader};
-use phantom_protocol::{Event, Fault, Order, Report, RunId, STRETCH, Term};
+use phantom_protocol::{Event, Fault, Hello, Order, Report, RunId, STRETCH, Term};
 use phantom_runtime::Workers;
 use phantom_runtime::memory::allocations_of_this_thread;
 use phantom_storage::Note;
 use phantom_transport::Sender;
 use tokio::sync::{Notify, Semaphore, mpsc};
+use tokio::task::yield_now;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use tracing::{info, warn};
 
 use self::offers::Offers;
 use self::recall::{LONG_RECALLS, Recalled};
 use crate::Config;
-use crate::cluster::{Access, Cluster};
+use crate::cluster::{Access, Cluster, Mail};
 use crate::context::Effects;
 use crate::fingerprint::Fingerprint;
 use crate::history::{Commit, Condition, Content, Part, Pending, Release, Scope};
@@ -50,8 +51,8 @@ const LONGEST_BETWEEN_OFFERS: Duration = Duration::from_secs(600);
 /// An event that makes fewer allocations than this is not worth a line in the log.
 const HEAVY_EVENT_ALLOCATIONS: u64 = 100_000;
 
-/// The ticks keep the heartbeats that wait below this, as long as there are ticks.
-const MOST_WAITING_HEARTBEATS: usize = 8192;
+/// A session that finds so much mail waiting takes it in itself.
+const MOST_MAIL: usize = 8192;
 
 type Deferred = (BoxFuture<'static, Result<(), Deposed>>, Commit);
 
@@ -65,8 +66,11 @@ pub struct Experience {
 
 pub struct Leadership {
     state: Mutex<State>,
-    /// Each event begins by taking these in. So heartbeats wait for no lock, and cost the leader no event of their own.
-    heartbeats: Mutex<Vec<(SessionId, Report)>>,
+    /// What sessions have brought, and when. Each event begins by taking it in. So a session waits for no lock, and goes on
+    /// sending heartbeats however far the leader is behind.
+    mail: Mutex<Vec<(SessionId, Instant, Mail)>>,
+    /// Tells that some of that should not wait for the next tick.
+    has_mail: Notify,
     leader: Leader,
     /// See [`Status::term_id`].
     term_id: String,
@@ -179,7 +183,8 @@ impl Leadership {
         let (deferred, pending) = mpsc::unbounded_channel();
         let leadership = Arc::new(Self {
             state,
-            heartbeats: Mutex::default(),
+            mail: Mutex::default(),
+            has_mail: Notify::new(),
             leader,
             term_id,
             started,
@@ -213,11 +218,7 @@ impl Leadership {
         state.cluster.note_room(self.leader.room());
         let acknowledged = state.cluster.history().acknowledged();
         state.cluster.review_touch();
-        let heartbeats = std::mem::take(&mut *self.heartbeats.lock());
-        for (session, report) in heartbeats {
-            state.release.hear(session, &report, self.started.elapsed());
-            state.cluster.hear(session, report);
-        }
+        self.take_mail(state);
         let outcome = event(&mut state.cluster);
         let Effects { mut changes, orders, after_commit, hang_ups, ended } = state.cluster.reconcile();
         *self.not_lost.lock() = match self.leader.has_shared_store() {
@@ -333,19 +334,43 @@ impl Leadership {
         Ok(())
     }
 
-    /// Takes in what a session brought. What a node says of itself all the time is left for the next event, a [`TICK`] away at most.
+    /// Leaves something for the next event. For what a node says of itself all the time, that may be a [`TICK`] away.
+    pub fn post(&self, session: SessionId, mail: Mail) {
+        if !matches!(mail, Mail::Report(Report::Heartbeat(_) | Report::Processor { .. })) {
+            self.has_mail.notify_one();
+        }
+        let mut waiting = self.mail.lock();
+        waiting.push((session, Instant::now(), mail));
+        if waiting.len() >= MOST_MAIL {
+            drop(waiting);
+            self.act(|_| ());
+        }
+    }
+
+    fn take_mail(&self, State { cluster, release, .. }: &mut State) {
+        let mail = std::mem::take(&mut *self.mail.lock());
+        cluster.take_mail(mail.into_iter().map(|(session, posted_at, mut mail)| {
+            if let Mail::Report(report) = &mail {
+                release.hear(session, report, self.started.elapsed());
+            } else if let Mail::Hello(hello) = &mut mail
+                && let Hello::Node(hello) = &mut **hello
+            {
+                // Its lease has gone on running out meanwhile.
+                hello.leased_at = hello.leased_at.map(|at| at.saturating_sub(posted_at.elapsed()));
+                release.note_hello(session, hello);
+            }
+            (session, mail)
+        }));
+    }
+
+    /// Takes in what a session brought.
     pub fn hear(&self, session: SessionId, report: Report) {
-        if matches!(report, Report::Heartbeat(_) | Report::Processor { .. })
-            && let mut heartbeats = self.heartbeats.lock()
-            && heartbeats.len() < MOST_WAITING_HEARTBEATS
-        {
-            return heartbeats.push((session, report));
+        if !Release::is_from_a_keeper(&report) {
+            return self.post(session, Mail::Report(report));
         }
         let state = &mut *self.state.lock();
-        if matches!(report, Report::TailRoom(_) | Report::Heartbeat(_)) {
-            // A heartbeat that waits tells of the room as it was before.
-            self.act_on(state, |_| ());
-        }
+        // A heartbeat that waits tells of the room as it was before.
+        self.act_on(state, |_| ());
         if state.release.hear(session, &report, self.started.elapsed()) {
             self.supply_keepers(state);
         }
@@ -459,6 +484,15 @@ impl Leadership {
                 }
             }
         };
+        let read_mail = async {
+            loop {
+                self.has_mail.notified().await;
+                if !self.mail.lock().is_empty() {
+                    self.act(|_| ());
+                }
+                yield_now().await;
+            }
+        };
         let tick = async {
             // The lead is offered by leaving out the catalogue's heartbeats. If no standby takes it, this term goes on.
             let mut offered_until = Instant::now();
@@ -493,6 +527,7 @@ impl Leadership {
             }
             () = release => {}
             () = tick => {}
+            () = read_mail => {}
             never = self.look_for_a_rival() => match never {},
         }
         // A recall may have ended the term at the last moment.

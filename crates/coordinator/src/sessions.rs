@@ -14,6 +14,7 @@ use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep};
 
 use crate::Config;
+use crate::cluster::Mail;
 use crate::leader::Leadership;
 use crate::receiving::{receive, receive_long};
 
@@ -120,7 +121,7 @@ pub async fn serve(
     let (session, send) = leadership.open(orders, heartbeat(timeout));
     // The cluster judges a node's silence. This limit only frees a connection that is too full to be ended.
     let silence = if matches!(*hello, Hello::Node(_)) { Silence(timeout * (STRETCH + 1)) } else { silence };
-    leadership.greet(session, *hello);
+    leadership.post(session, Mail::Hello(hello));
     drop(greeting);
     // A node asks about only a few links at a time.
     let (ask, mut asked) = mpsc::unbounded_channel();
@@ -148,7 +149,7 @@ pub async fn serve(
         () = listen => {}
         () = vouch => {}
     }
-    leadership.act(|cluster| cluster.goodbye(session));
+    leadership.post(session, Mail::Goodbye);
 }
 
 /// Keeps a session with whoever leads, so that the cluster's status shows this standby as up and the leader learns

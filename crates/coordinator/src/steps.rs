@@ -4,6 +4,7 @@
 #[cfg(test)]
 thread_local! {
     static TAKEN: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
+    static REVIEWS: std::cell::Cell<usize> = const { std::cell::Cell::new(0) };
 }
 
 /// Notes so many steps.
@@ -22,4 +23,16 @@ pub fn counted<I: IntoIterator>(items: I) -> impl Iterator<Item = I::Item> {
 #[cfg(test)]
 pub fn taken() -> usize {
     TAKEN.get()
+}
+
+/// Notes a review that looks at every node or every shard.
+pub fn review() {
+    #[cfg(test)]
+    REVIEWS.set(REVIEWS.get() + 1);
+}
+
+/// How many this thread has made.
+#[cfg(test)]
+pub fn reviews() -> usize {
+    REVIEWS.get()
 }

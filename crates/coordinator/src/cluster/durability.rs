@@ -61,6 +61,8 @@ impl Cluster {
 
     /// Tries the commits again that are held.
     pub(super) fn review_held_commits(&mut self) {
+        crate::steps::review();
+        self.due.held_commits = false;
         for run in std::mem::take(&mut self.held_commits) {
             if self.runs.get(run).is_some_and(Attempt::awaits_commit) {
                 self.commit_when_durable(run);

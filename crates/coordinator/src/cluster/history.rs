@@ -200,17 +200,17 @@ impl Cluster {
     pub(super) fn admit_to_history(&mut self, node: NodeId, hello: &NodeHello) {
         let attendee = attendee(self.members.roster(), node).expect("it has just joined");
         self.history.admit(attendee, hello.clock, &self.tables.root, &mut self.cx);
-        self.review_history();
+        self.due.history = true;
     }
 
     pub(super) fn on_witnessed(&mut self, node: NodeId, stamp: RunId) {
         self.members.note_witnessed(node, stamp);
-        if self.history.hear(&self.members.roster().process(node).id, stamp, self.cx.now()) {
-            self.review_history();
-        }
+        self.due.history |= self.history.hear(&self.members.roster().process(node).id, stamp, self.cx.now());
     }
 
     pub(super) fn review_history(&mut self) {
+        crate::steps::review();
+        self.due.history = false;
         let roster = self.members.roster();
         let up = roster.up().filter_map(|node| attendee(roster, node));
         let are_back = self.members.is_assembled();

@@ -6,6 +6,7 @@
 //! - [`jobs`], [`loads`] and [`administration`]: what clients ask for, and [`commands`]: doing it once;
 //! - [`repeated_loads`] and [`grants`]: loads of a name that is taken, and changes to who may use a snapshot;
 //! - [`nodes`]: what nodes say, and their failures, and [`stocks`]: what they list of their disks;
+//! - [`mail`]: taking in what many have said at once;
 //! - [`standings`]: the attempts that a node's new standing stops, and [`patience`]: when a silent node is given up;
 //! - [`seats`]: mending the layouts that those have broken;
 //! - [`crashes`]: what was running when a node failed;
@@ -49,6 +50,7 @@ mod load_faults;
 mod load_records;
 mod loads;
 mod losses;
+mod mail;
 mod misfits;
 mod moves;
 mod nodes;
@@ -80,6 +82,7 @@ use phantom_catalogue::{Contents, Room};
 use phantom_protocol::{ClusterId, RunId, Term};
 
 pub use self::history::{Access, no_room_in_tails};
+pub use self::mail::Mail;
 use self::restless::Restless;
 use crate::Config;
 use crate::activity::Activity;
@@ -131,6 +134,7 @@ pub struct Cluster {
     stall: Option<restarts::Stall>,
     /// The attempts whose answers wait for repair.
     held_commits: BTreeSet<RunId>,
+    due: mail::Due,
     reviewed_at: Duration,
     /// When this leader took over, until it has dealt with the jobs whose loads the last one took with it.
     awaits_loads_since: Option<Duration>,
@@ -193,6 +197,7 @@ impl Cluster {
             precautions: Default::default(),
             stall: None,
             held_commits: BTreeSet::new(),
+            due: Default::default(),
             reviewed_at: now,
             awaits_loads_since: Some(now),
             unstamped: (None, 0),
@@ -275,9 +280,8 @@ impl Cluster {
         self.members.review_own_links(&self.coordinators);
         let now = self.cx.now();
         self.cx.wake_scheduler();
-        for node in self.members.tick(&mut self.cx) {
-            self.on_unheard(node);
-        }
+        let unheard = self.members.tick(&mut self.cx);
+        self.on_unheard(unheard);
         self.review_history();
         self.activity.usage.set_threads(self.members.roster().threads_in_all());
         self.record_activity();
@@ -326,7 +330,7 @@ impl Cluster {
 
     /// Starts whatever can start, and says what must be done about everything since the last call.
     pub fn reconcile(&mut self) -> Effects {
-        self.reconcile_standings();
+        self.review_what_is_due();
         if self.members.review_settling() {
             self.cx.wake_scheduler();
         }

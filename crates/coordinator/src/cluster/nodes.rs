@@ -3,9 +3,11 @@
 use phantom_protocol::{DiskState, Hello, NodeHello, Order, Report};
 use phantom_transport::Address;
 
+use super::standings::is_load_on;
 use super::{Cluster, SETTLING};
 use crate::ids::{NodeId, SessionId};
 use crate::membership::Standing;
+use crate::runs::Attempt;
 
 impl Cluster {
     /// Opens a session, or turns it away.
@@ -96,13 +98,22 @@ impl Cluster {
         }
     }
 
-    /// Ends a session that broke. If it is a node's, the node has failed.
+    #[cfg(test)]
     pub fn goodbye(&mut self, session: SessionId) {
-        self.coordinators.disconnect(session, &mut self.cx);
-        match self.members.roster().node_of(session) {
-            Some(node) => self.fail_node(node),
-            None => self.cx.hang_up(session),
+        self.end_sessions(vec![session]);
+    }
+
+    /// Ends sessions that broke. The nodes among them have failed.
+    pub(super) fn end_sessions(&mut self, sessions: Vec<SessionId>) {
+        let mut nodes = Vec::new();
+        for session in sessions {
+            self.coordinators.disconnect(session, &mut self.cx);
+            match self.members.roster().node_of(session) {
+                Some(node) => nodes.push(node),
+                None => self.cx.hang_up(session),
+            }
         }
+        self.fail_nodes(nodes);
     }
 
     /// Whether this leader cannot keep its nodes, and another might.
@@ -148,6 +159,19 @@ impl Cluster {
 
     /// Ends the session of a node, if it is up, and every run that depends on it.
     pub(super) fn fail_node(&mut self, node: NodeId) {
+        self.fail_nodes(vec![node]);
+    }
+
+    /// The same for several, which are judged together.
+    pub(super) fn fail_nodes(&mut self, nodes: Vec<NodeId>) {
+        if !nodes.is_empty() {
+            nodes.into_iter().for_each(|node| self.end_session_of(node));
+            // At once, since a node may join again within the same event.
+            self.reconcile_standings();
+        }
+    }
+
+    fn end_session_of(&mut self, node: NodeId) {
         let Some(session) = self.members.roster().session_of(node) else { return };
         self.cx.hang_up(session);
         self.forget_leaving(node);
@@ -160,9 +184,13 @@ impl Cluster {
         self.members.record_folder(node, &mut self.cx);
         self.members.pause(SETTLING);
         self.replication.remove_node(node, was_withholding);
-        self.review_history();
-        // At once, since the node may join again within the same event.
-        self.reconcile_standings();
+        self.due.history = true;
+        // Only the first of a group to fail has interrupted its work, and the others are tied to that incident.
+        let is_stopped = |it: &Attempt| it.group.overlaps(&[node]) || is_load_on(it, &[node]);
+        let ends_epoch = self.runs.attempts().next().is_none() && self.members.is_engaged(node);
+        if ends_epoch || self.runs.attempts().any(is_stopped) {
+            self.reconcile_standings();
+        }
         self.members.tie_to_incident(node);
     }
 

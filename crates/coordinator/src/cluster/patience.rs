@@ -4,6 +4,7 @@
 //! Each attempt has its own price. A node is given up when the dearest attempt has paid that. While it is out of the ring and
 //! still waited for, each of the others is stopped as it pays its own, and begins again without the node.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use phantom_protocol::Order;
@@ -43,13 +44,10 @@ impl Cluster {
         }
     }
 
-    /// Fails a node that the leader has not heard for a failure timeout, unless its work should wait.
-    pub(super) fn on_unheard(&mut self, node: NodeId) {
-        let stake = self.stake_in_silent(node);
-        // It may have failed with the rest of its machine.
-        if self.members.roster().session_of(node).is_some() && !self.members.bears_unheard(node, &stake) {
-            self.fail_node(node);
-        }
+    /// Fails the nodes that the leader has not heard for a failure timeout, unless their work should wait.
+    pub(super) fn on_unheard(&mut self, mut nodes: Vec<NodeId>) {
+        nodes.retain(|&node| !self.members.bears_unheard(node, &self.stake_in_silent(node)));
+        self.fail_nodes(nodes);
     }
 
     /// Stops the attempts that have paid their own price for a node which others still wait for.
@@ -112,6 +110,9 @@ impl Cluster {
             Some(modelled.max(layout.map_or(Duration::ZERO, |layout| layout.building)))
         };
         let own = self.runs.attempts().filter(|attempt| attempt.group.overlaps(&[node]) && counts(attempt));
+        // All the passes on a layout would give the same.
+        let mut seen = BTreeSet::new();
+        let own = own.filter(|attempt| attempt.layout().is_none_or(|id| seen.insert(id)));
         own.filter_map(time).max().unwrap_or_default()
     }
 

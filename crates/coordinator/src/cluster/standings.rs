@@ -17,6 +17,7 @@ impl Cluster {
     }
 
     fn follow_judgement(&mut self) {
+        crate::steps::review();
         self.cx.wake_scheduler();
         self.weigh_cuts();
         let has_changed = self.members.apply_judgement(|node| self.runs.refusals_by(node));

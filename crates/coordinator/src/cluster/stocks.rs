@@ -26,7 +26,7 @@ impl Cluster {
         self.reconcile_standings();
         self.sweep(node, stock);
         self.discard_rotten_packs(node, stock);
-        self.review_held_commits();
+        self.due.held_commits = true;
         let Some(fault) = fault else { return };
         warn!(node = self.members.roster().process(node).id, %fault, "a copy could not be rebuilt");
         self.note_refusal(node, &fault);

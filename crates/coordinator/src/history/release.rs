@@ -54,6 +54,11 @@ impl Release {
         self.keepers.note_room(session, hello.tail_room);
     }
 
+    /// Whether a report is one of the few that writes wait for.
+    pub fn is_from_a_keeper(report: &Report) -> bool {
+        matches!(report, Report::TailRoom(_) | Report::LacksBase | Report::WantsBase | Report::Kept(_))
+    }
+
     /// Takes in what a node says, and says whether the keepers must be supplied anew for it.
     pub fn hear(&mut self, session: SessionId, report: &Report, now: Duration) -> bool {
         match *report {

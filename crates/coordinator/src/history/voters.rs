@@ -3,7 +3,7 @@
 //! Every machine weighs the same, and its nodes share that weight. No rack weighs more than all the others together. So a
 //! majority is on two machines and in two racks whenever the set is, and either of two racks has exactly half.
 
-use std::cmp::{Ordering, Reverse};
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 
 use phantom_protocol::RunId;
@@ -36,6 +36,8 @@ struct Ballot {
 pub struct Voters {
     /// By the names of their nodes.
     ballots: BTreeMap<String, Ballot>,
+    /// By stamp, the weight of the ballots that are at it. Every voter answers each stamp, so no answer may look at all.
+    tally: BTreeMap<Option<RunId>, u64>,
     /// Whether half of them may never go on without the others. Half can then vouch for a catalogue.
     pub is_indivisible: bool,
 }
@@ -63,7 +65,8 @@ impl Voters {
                 ballots.insert(voter.node.clone(), Ballot { voter, weight: scale * share, stamp: None });
             }
         }
-        Self { ballots, is_indivisible: false }
+        let tally = BTreeMap::from([(None, ballots.values().map(|ballot| ballot.weight).sum())]);
+        Self { ballots, tally, is_indivisible: false }
     }
 
     /// In order of name.
@@ -121,22 +124,22 @@ impl Voters {
     }
 
     pub fn hear(&mut self, node: &str, stamp: RunId) {
-        if let Some(ballot) = self.ballots.get_mut(node) {
-            ballot.stamp = ballot.stamp.max(Some(stamp));
+        if let Some(ballot) = self.ballots.get_mut(node).filter(|ballot| ballot.stamp < Some(stamp)) {
+            *self.tally.entry(ballot.stamp.replace(stamp)).or_default() -= ballot.weight;
+            *self.tally.entry(Some(stamp)).or_default() += ballot.weight;
+            self.tally.retain(|_, weight| *weight > 0);
         }
     }
 
     /// The latest stamp that a majority has written down.
     pub fn stamp_of_majority(&self) -> Option<RunId> {
-        let mut votes = Vec::from_iter(self.ballots.values().map(|ballot| (ballot.stamp, ballot.weight)));
-        votes.sort_unstable_by_key(|&(stamp, _)| Reverse(stamp));
-        let total = self.weight_of(|_| true);
+        let total: u64 = self.tally.values().sum();
         let mut weight = 0;
-        let decisive = votes.into_iter().find(|&(_, more)| {
+        let decisive = self.tally.iter().rev().find(|&(_, more)| {
             weight += more;
             2 * weight > total
         });
-        decisive?.0
+        *decisive?.0
     }
 
     /// Whether these testimonies [outvote](Self::outvote_the_rest) the rest. Once all have spoken no disk is merely suspected. But those

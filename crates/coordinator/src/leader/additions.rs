@@ -2,11 +2,10 @@
 //! nodes could give them back.
 
 use phantom_api::Result;
-use phantom_protocol::{Hello, RunId};
+use phantom_protocol::RunId;
 
 use super::{Leadership, bare_stamp};
 use crate::cluster::{Cluster, no_room_in_tails};
-use crate::ids::SessionId;
 
 /// A keeper's reserve takes this much even if its disk has filled since it last spoke.
 const SMALL_BYTES: u64 = 32 << 10;
@@ -35,15 +34,6 @@ impl Leadership {
         let answer = self.write(request).await?;
         let stamp = *self.last_addition.lock();
         self.check_recoverable(stamp).map(|()| answer)
-    }
-
-    /// Lets a caller in, or turns it away.
-    pub fn greet(&self, session: SessionId, hello: Hello) {
-        let mut state = self.state.lock();
-        if let Hello::Node(hello) = &hello {
-            state.release.note_hello(session, hello);
-        }
-        self.act_on(&mut state, |cluster| cluster.hello(session, hello));
     }
 
     /// Returns the write's stamp too.

@@ -163,6 +163,11 @@ impl Membership {
         lost.map(|(id, _)| id).collect()
     }
 
+    /// Whether a run of this epoch has relied on a node.
+    pub fn is_engaged(&self, node: NodeId) -> bool {
+        self.roster.get(node).is_some_and(|node| node.duty > Duty::None)
+    }
+
     pub fn bypassed(&self) -> &BTreeSet<NodeId> {
         &self.bypassed
     }

@@ -47,6 +47,7 @@ mod load_roots;
 mod long_queues;
 mod losses;
 mod lost_catalogue;
+mod mail;
 mod misfits;
 mod modelled;
 mod moves;
