@@ -1,6 +1,6 @@
 //! Makes the [`CutBlob`]s that clients ask for, from the blobs on this node's disk, and the blobs of a [`NamesSeries`].
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use bytes::Bytes;
 use phantom_api::{Error, ErrorKind, NAMES_A_BLOB, Result};
@@ -9,19 +9,19 @@ use phantom_format::graph::{Malformed, Part, Piece, encode_keys};
 use phantom_protocol::{CutBlob, Fault, NamesSeries, RunId, Snapshot};
 use phantom_runtime::checksum;
 use phantom_runtime::memory::{Precedence, with_room};
-use tokio::sync::Semaphore;
+use phantom_runtime::progress::Queue;
 
 use crate::cache::Key;
 use crate::columns::{decode_piece, numbers_of};
 use crate::context::Context;
 
 /// Each takes a thread, and a shard's ids in memory that nobody has promised it.
-static TURNS: Semaphore = Semaphore::const_new(2);
+static TURNS: LazyLock<Queue> = LazyLock::new(|| Queue::new(2));
 
 /// A cut blob's bytes, and their checksum.
 pub async fn get(node: &Arc<Context>, blob: CutBlob) -> Result<(Bytes, u32)> {
     let make = async {
-        let _turn = TURNS.acquire().await;
+        let _turn = TURNS.turn().await;
         let made = node.workers.drive_in_spare_memory(Precedence::ForClient, make(node.clone(), blob)).await;
         made.map_err(|error| ErrorKind::Unavailable.because(error))?
     };
@@ -51,7 +51,7 @@ pub async fn names(node: &Arc<Context>, series: NamesSeries, number: usize) -> R
             with_room(2 * bytes, || Column::concat(Kind::Text, &ids).encode_into(&mut encoded));
             Ok(encoded)
         };
-        let _turn = TURNS.acquire().await;
+        let _turn = TURNS.turn().await;
         let made = node.workers.drive_in_spare_memory(Precedence::ForClient, encode).await;
         made.map_err(|error| ErrorKind::Refused.because(error))?.map_err(as_error)
     };

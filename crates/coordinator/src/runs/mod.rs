@@ -300,6 +300,7 @@ impl Runs {
             Fault::Network(_, reason) => self.count_network_fault(run, reason, now),
             Fault::RefusedCheckpoint(_) => false,
             Fault::Input(_) | Fault::Inaccessible(..) | Fault::OverQuota(_) | Fault::NoRoom(_) => true,
+            Fault::Stalled(..) => self.count_stall(attempt.work.clone()),
             Fault::OutOfMemory(_) if attempt.has_run_alone && attempt.follows.is_empty() => true,
             Fault::OutOfMemory(_) | Fault::Disk(..) | Fault::Unreadable(_) => {
                 let (count, counted_at) = self.faults.entry(attempt.work.clone()).or_default();

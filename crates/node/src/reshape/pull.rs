@@ -12,6 +12,7 @@ use futures::TryStreamExt;
 use futures::stream::FuturesOrdered;
 use phantom_protocol::memory::Shares;
 use phantom_protocol::{Fault, Route, Sources};
+use phantom_runtime::progress::{self, Awaited};
 use phantom_storage::Pace;
 use phantom_transport::Address;
 use tokio::sync::Semaphore;
@@ -82,7 +83,7 @@ impl Asking {
 
     /// Does `ask` when not too many other questions are open.
     async fn in_turn<T>(&self, ask: impl Future<Output = T>) -> T {
-        let _turn = self.questions.acquire().await;
+        let _turn = progress::wait_for(Awaited::OtherWork, self.questions.acquire()).await;
         ask.await
     }
 }
