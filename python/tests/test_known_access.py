@@ -8,7 +8,7 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
-from known_issues import column, known_issue, may_be_refused, must_not_fail_with, require
+from known_issues import column, may_be_refused, must_not_fail_with, require
 
 import phantom
 from phantom._command import binary
