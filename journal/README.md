@@ -165,46 +165,128 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [When a slow node is worth shunning](price-of-shunning.md)
 
 **Mended since 0.2.0**
+- [The alias `other` meant two things in one job](bugs/alias-of-an-end.md)
 - [A load lost its pinned versions if an Iceberg table's schema was newer than its snapshot](bugs/altered-iceberg-table-unpins-load.md)
+- [A 32-bit float in one part of a filter made doubles of the amounts in the others](bugs/amounts-give-way-too-widely.md)
+- [Amounts with a currency's letters were ordered by their letters](bugs/amounts-with-units-ordered-by-letters.md)
 - [The audit mended faults before it knew that the users' jobs had survived them](bugs/audit-thaws-too-soon.md)
+- [A number of days is taken for seconds](bugs/bare-days-read-as-seconds.md)
 - [A disk that had been full for a second kept no tail for a minute](bugs/brief-full-disk-leaves-one-tail.md)
+- [A busy node was called cut off, and one fault began twenty epochs](bugs/busy-node-called-cut-off.md)
 - [A frame of categorical UUIDs loaded as an empty graph](bugs/categorical-uuids-load-as-no-rows.md)
+- [Closing a column forbids the SQL word of its name](bugs/closed-column-forbids-keyword.md)
+- [`--src a,b` means two columns though one has that name](bugs/comma-in-id-column-means-two.md)
 - [An ETag that never changes kept last night's rows](bugs/constant-etag-proves-nothing.md)
 - [A cut between two racks sent jobs back to superstep 0](bugs/cut-between-racks-cost-checkpoints.md)
+- [After a restore, a cut let a drain leave kept data with one copy](bugs/cut-leaves-unlisted-data-one-copy.md)
 - [A listing that was cut short was taken for the whole folder](bugs/cut-listing-taken-for-whole.md)
+- [`--top` and `edges` failed while each side of a cut had both copies of some shard](bugs/cut-through-partners-stops-queries.md)
+- [The default quota counted room that only one rack had](bugs/default-quota-counts-one-racks-room.md)
+- [Downloads and exports rounded a decimal's places](bugs/download-rounds-places.md)
+- [Many downloads at once from small nodes failed each other](bugs/downloads-evict-each-other.md)
 - [Downloads and `--top` waited on a frozen holder while the other could answer](bugs/downloads-wait-on-frozen-holder.md)
 - [A node on a blank or old folder was called drained while its own disk had the only copies](bugs/drain-believes-blank-folder.md)
 - [Draining a node that a load waited for aborted the leader](bugs/drain-of-cut-off-node-aborts-leader.md)
+- [A duration is compared in whichever unit its writer used](bugs/durations-compare-as-ticks.md)
 - [A Delta commit of no bytes brought deleted rows back](bugs/emptied-log-file-revives-rows.md)
+- [`estimate` ignores the text that a job of `rows` copies](bugs/estimate-ignores-text-in-rows.md)
+- [A column's first use connected every node to every other](bugs/every-node-dials-every-other.md)
+- [An export published into a folder that had been given to another user](bugs/export-publishes-into-folder-taken-back.md)
+- [A flood from the users' own address leaves them 20 ms to connect](bugs/flood-through-a-proxy.md)
 - [A folder loaded though its writer's record showed that it was not whole](bugs/folder-differs-from-its-record.md)
 - [One frozen disk kept jobs on other machines waiting for ever](bugs/frozen-disk-strands-jobs.md)
+- [A full rack failed every user's queued jobs](bugs/full-rack-fails-queued-jobs.md)
 - [While the second rack was full, writes were confirmed in the coordinator's rack alone](bugs/full-rack-keeps-no-catalogue.md)
 - [`give-folder` could make an export root look like a lake's table](bugs/give-folder-closes-the-root.md)
 - [A grant seemed to close a column of a user's snapshot, or of an interrupted load](bugs/grant-held-only-against-some-loads.md)
+- [A `Graph` can act on a later snapshot of its name](bugs/graph-reloaded-behind-its-check.md)
+- [A hard link in a load root opens a closed column](bugs/hard-link-opens-closed-column.md)
 - [Rows under a hidden name were left out in silence](bugs/hidden-rows-passed-over.md)
+- [Hive's old dates are shifted](bugs/hive-calendar-shifts-dates.md)
+- [A load `--like` another kept that one's dead rows, past quotas and estimates](bugs/inherited-segments-keep-dead-rows.md)
+- [Jobs from before grants outlived `revoke`](bugs/jobs-from-before-upgrade-ignore-grants.md)
+- [A node that was behind did nothing but answer keep-alives](bugs/keep-alives-swamp-a-slow-node.md)
+- [The cluster went on without a forgotten write that its keepers had, and stopped when the only node with its stamp returned](bugs/keepers-name-their-last-write.md)
+- [A server that spoils large copies spoils or removes a table](bugs/large-copies-are-not-checked.md)
+- [A download of over 5 GB could end after its turn had](bugs/late-large-upload-spoils-table.md)
 - [A rack that booted late found a new cluster in the place of its own](bugs/late-rack-finds-a-new-cluster.md)
+- [A late removal took a later table's `_SUCCESS`](bugs/late-s3-removal-takes-marker.md)
 - [A node that was behind was dialled the more, the later it was](bugs/lateness-adds-handshakes.md)
+- [`edges --latest` loses its order well before 4 MiB](bugs/latest-rows-lose-their-order.md)
+- [The leader looked at all nodes for each node's report](bugs/leader-reviews-all-for-each.md)
+- [`leiden` cannot start from communities that are named by string ids](bugs/leiden-cannot-start-from-string-ids.md)
 - [A load credited a rotten copy on a spare, and stored the spare's splits again](bugs/like-credited-rotten-copy-on-spare.md)
+- [A long decimal is rounded twice beside a 32-bit float](bugs/long-decimal-rounded-twice.md)
+- [One lost reply fails a write to an object store](bugs/lost-reply-fails-upload.md)
+- [A table of many small files cost more than its bytes](bugs/many-files-many-objects.md)
 - [A number of 16 or 17 digits with over eight places was rounded](bugs/many-places-are-rounded.md)
+- [Counts of rows count neighbours if the load merged the rows](bugs/merged-rows-count-as-one.md)
 - [Missing amounts passed every threshold](bugs/missing-amounts-pass-thresholds.md)
 - [`src` meant one column in a load and another in a job](bugs/name-means-two-columns.md)
+- [Naming a string id in a result cost as much as the graph's ids](bugs/naming-ids-costs-the-graph.md)
+- [Closing a column fails long jobs that do not name it](bugs/narrowed-grant-fails-sound-jobs.md)
+- [A deeply nested `CASE` over strings takes a node past its memory limit](bugs/nested-case-passes-memory-limit.md)
+- [Work that met a fault of the network was tried every 200 ms for ever](bugs/network-faults-retried-for-ever.md)
 - [A new leader refused a batch for a load that it listed](bugs/new-leader-refused-batch-for-load.md)
+- [A machine that stayed cut off from S3 failed loads that the others could do](bugs/node-cut-from-s3-for-good.md)
 - [Plain numbers and ordered categories were put in the order of their letters](bugs/numbers-in-text-ordered-by-letters.md)
 - [A node on an old disk was ready as soon as the leader changed](bugs/old-disk-is-ready-too-soon.md)
+- [All the work on a silent node waits for it equally long](bugs/one-patience-for-all-work.md)
+- [One result can take many times its user's quota](bugs/one-result-passes-quota.md)
+- [A path can be longer than its job's `max_depth`](bugs/path-passes-max-depth.md)
+- [One placeholder among integer dates hides rings](bugs/placeholder-date-hides-rings.md)
 - [A job beside its load was done with one copy of its output, or none](bugs/planned-copies-were-credited.md)
 - [A profile that names a role acted with its plain keys](bugs/profile-acts-with-keys-beside-its-role.md)
+- [Two kinds of column from Python changed their values](bugs/python-columns-change-values.md)
+- [A queue of aggregates kept the leader parsing](bugs/queued-aggregates-stall-leader.md)
+- [`""` was NULL or text, by whether another column had a NULL](bugs/quoted-empty-text-guessed.md)
+- [A repeated header in quotes loaded as an edge](bugs/quoted-header-loads-as-edge.md)
+- [A column that pandas had saved as a range loaded as NULL](bugs/range-index-loads-as-null.md)
+- [A node was ready, or drained, before the catalogue had a copy beside the coordinator's](bugs/ready-before-catalogue-is-copied.md)
 - [A rebuilt rack founded a new cluster before the live nodes could call](bugs/rebuilt-rack-outruns-live-nodes.md)
+- [A closed column opens when a later snapshot renames it](bugs/renamed-column-opens.md)
+- [A repeated download keeps a file that has been damaged](bugs/repeated-download-keeps-damaged-file.md)
+- [Frames that arrived twice spoilt the results of done jobs](bugs/repeated-frames-spoil-result.md)
+- [After many machines had been replaced, a new leader never failed a job](bugs/replaced-machines-keep-jobs-waiting.md)
+- [After a restore, the drain of a node whose disk had been replaced failed](bugs/replaced-node-undrainable-after-restore.md)
 - [A batch's report left out a group whose only pass was stopped](bugs/report-omits-group-whose-pass-stopped.md)
 - [A batch that was rerun on a reloaded snapshot could not be joined](bugs/rerun-batch-cannot-be-joined.md)
+- [`rerun` exits with 0 though a closed column fails the job at once](bugs/rerun-succeeds-though-job-is-refused.md)
 - [An account seemed idle if its UUID was asked for in capitals](bugs/respelled-id-seems-absent.md)
+- [Some jobs get nowhere while nodes are restarted in turn](bugs/restarts-in-turn-starve-jobs.md)
 - [A restored catalogue loaded a past night's snapshot from later files](bugs/restore-reloaded-later-files.md)
+- [A restored catalogue trusted voters that had since lost their votes](bugs/restore-trusts-former-voters.md)
+- [Ids that had been rounded to six digits loaded, and merged accounts](bugs/rounded-ids-merge-accounts.md)
+- [Lines inside a very long field can decide a column's type](bugs/sample-within-one-field.md)
+- [A payment to oneself counts nowhere](bugs/self-payments-are-dropped.md)
+- [Series with different labels are matched by position](bugs/series-matched-by-position.md)
+- [Dates such as `31-08-22` are ordered by their letters](bugs/short-dates-ordered-by-letters.md)
+- [Small misreadings of text files, folders and Python's objects](bugs/small-misreadings-of-text-and-frames.md)
+- [Machines that were cut from their peers were called slow](bugs/sound-machines-called-slow.md)
+- [Named zones have stale rules](bugs/stale-zone-rules-shift-times.md)
+- [A node deleted every `*.draft` in its data folder](bugs/start-deletes-others-drafts.md)
+- [One stuck wait was an endless one, with a healthy `status`](bugs/stuck-waits-never-end.md)
+- [A machine that stutters is never named if it has two nodes](bugs/stuttering-machine-of-two-nodes.md)
 - [The survivor of two machines was taken for a stray](bugs/survivor-of-two-called-stray.md)
+- [Some totals of amounts in text overflow, where doubles held them](bugs/text-decimals-overflow.md)
+- [A total of amounts in text is rounded to 7 digits beside a 32-bit float](bugs/text-total-rounded-beside-float32.md)
+- [Times with and without zones mix in one column](bugs/times-with-and-without-zones-mix.md)
+- [`--top` ranks by the value whose name sorts first](bugs/top-ranks-by-another-column.md)
 - [Totals depended on the order of their terms](bugs/totals-depend-on-order.md)
+- [Times with AM and PM cannot be loaded](bugs/twelve-hour-times-are-refused.md)
 - [An undirected NetworkX graph was doubled twice](bugs/undirected-graph-doubled-twice.md)
+- [A repeated export renames its parts if `_SUCCESS` was removed](bugs/unmarked-export-renames-its-parts.md)
+- [A job that gets nodes killed under a limit that they cannot see is never failed](bugs/unseen-oom-never-fails-job.md)
 - [A column with no value was taken for zeros, or for integers](bugs/untyped-column-takes-a-type.md)
+- [`up` killed what it had started if one node was not up in a minute](bugs/up-kills-what-serves.md)
 - [An upgrade made a result unreadable](bugs/upgrade-made-result-unreadable.md)
+- [A job that uses the `max` of 32-bit floats compares it as a double](bugs/used-float32-becomes-double.md)
+- [Two kinds of valid aggregate are refused](bugs/valid-aggregates-are-refused.md)
+- [Two kinds of valid Delta table are refused](bugs/valid-delta-tables-are-refused.md)
 - [`verify` accepted any value at a threshold, and rejected right ones](bugs/verify-misjudges-aggregates.md)
 - [Decimals without a fraction overflowed their sum](bugs/whole-decimals-overflow-their-sum.md)
+- [Columns of text outgrew their scratch room, and took other users' room](bugs/wide-columns-outgrow-scratch.md)
+- [`--with label` is refused for a `leiden` result that has no such column](bugs/with-refuses-a-new-columns-name.md)
 
 **Mended or settled since 32410fc1**
 - [A table could not be loaded while its writer committed](bugs/table-beside-its-writer.md)

@@ -143,7 +143,8 @@ class Member:
 
     def check(self, jobs, night):
         if self.args.check_last:
-            self.await_jobs(self.args.jobs, poll_seconds=5)
+            # Together the checkers ask about as often as forty analysts would.
+            self.await_jobs(self.args.jobs, poll_seconds=5 * max(1, len(self.plan.checkers) / 40))
         team, number = divmod(self.plan.checkers.index(self.rank), self.plan.slices)
         share = night / "share.jsonl"
         share.write_text("".join(jobs[team :: self.plan.teams]))
