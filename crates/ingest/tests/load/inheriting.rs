@@ -129,7 +129,8 @@ async fn a_sliding_window_reads_only_its_new_day_on_any_number_of_nodes() {
             let filter = format!("day BETWEEN {night} AND {} AND amount <> 50", night + 3);
             let source = plan(folder.path(), Some(&filter), &input);
             let snapshot = cluster.load_like(&source, earlier.as_ref()).await.unwrap();
-            assert_eq!(snapshot.inherited, if night == 0 { 0 } else { 3 });
+            // On the fourth night only a quarter of the first segment is alive, so that day is read too.
+            assert_eq!(snapshot.inherited, [0, 3, 3, 2, 3][night as usize], "night {night}");
             assert_has(
                 &snapshot,
                 &input,
@@ -182,7 +183,8 @@ async fn a_file_is_read_again_if_it_or_what_is_asked_of_it_has_changed() {
         (5, Input::default(), 3),
         (30, Input::default(), 2),
         (30, Input::default(), 4),
-        (24, Input::default(), 3),
+        // The first file gives no row, and all else in its segment is dead.
+        (24, Input::default(), 2),
         (24, with_amounts(), 0),
         (24, Input { undirected: true, ..with_amounts() }, 0),
         (0, Input::default(), 0),
