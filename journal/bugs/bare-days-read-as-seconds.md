@@ -13,3 +13,8 @@ The message says what to write, so no new syntax was needed.
 **Test.** `test_a_number_of_days_is_not_taken_for_seconds` in `python/tests/test_known_jobs.py` failed before.
 
 **Cost.** A few rows that are all whole days apart by chance can fail a sound comparison. `30 * 1` is not judged.
+
+**Attempt to break it.** An independent test found that a `window` of 600 failed on a night whose one passing row was at midnight. Multiples of five minutes are now taken for seconds, and `30.0` is judged as `30` is.
+
+**Still open.** Another small `window` can fail on such a night, since only the rows that pass are counted. A difference in an `IN` or a `coalesce` is not judged, and a duration as a job's `time` is measured in its ticks.
+`test_a_duration_as_a_time_is_not_measured_in_ticks` is expected to fail.

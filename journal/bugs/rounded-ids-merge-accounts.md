@@ -11,3 +11,7 @@
 **Test.** `test_ids_that_were_rounded_are_refused` in `python/tests/test_known_input.py`.
 
 **Cost.** R's `1.2345e+10`, which is exact, needs `--type`. `%g` that happens to end in zeros, as `4.1e+15`, is still taken as exact.
+
+**Attempt to break it.** An independent test found that `--string-ids` turns the check off, as `--type COLUMN=text` is meant to.
+
+**Still open.** That, since the reader is not told which of the two was given. `test_rounded_ids_are_refused_among_string_ids` is expected to fail.

@@ -18,3 +18,5 @@
 **Test.** The last seven tests of `python/tests/test_known_input.py`, and a case in `test_notebook.py`. The subnormal mean has none.
 
 **Cost.** Two comparisons for each field of text without quotes, not measured.
+
+**Attempt to break it.** An independent test found that the mend of Postgres' escapes made control characters of the bare backslashes in Spark's files with tabs. A file whose samples have a quoted field is no longer taken for Postgres'.

@@ -264,3 +264,27 @@ def test_times_in_steps_of_several_units_keep_their_values(cluster: phantom.Clus
     for label, values in [("array", times), ("list", list(times))]:
         graph = cluster.load(f"{name}-{label}", {**EDGE, "ts": values}, edge_columns="ts")
         assert times_of(graph) == [datetime.fromisoformat("2026-03-01 10:00:10+00:00")]
+
+
+def test_a_bare_backslash_between_tabs_is_text_in_a_file_with_quotes(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    edges = text_file(tmp_path, "src\tdst\tmemo", 'CORP\\tom\tCORP\\nancy\t"say \\"hi\\""')
+    assert column(cluster.load(name, edges, escape="\\").cc()) == ["CORP\\nancy", "CORP\\tom"]
+
+
+@known_issue("rounded-ids-merge-accounts")
+def test_rounded_ids_are_refused_among_string_ids(
+    cluster: phantom.Cluster, name: str, tmp_path: Path
+) -> None:
+    with may_be_refused("may have lost digits"):
+        graph = cluster.load(name, text_file(tmp_path, "src;dst", "4,11111E+15;DE89"), string_ids=True)
+        assert "4,11111E+15" not in column(graph.cc())
+
+
+@known_issue("bare-days-read-as-seconds")
+def test_a_duration_as_a_time_is_not_measured_in_ticks(cluster: phantom.Cluster, name: str) -> None:
+    since = pa.array([timedelta(minutes=it) for it in (1, 2, 3)], pa.duration("us"))
+    graph = cluster.load(name, {"src": [1, 2, 3], "dst": [2, 3, 1], "since": since}, edge_columns="since")
+    with may_be_refused("microseconds"):
+        assert column(graph.cycles(3, time="since", window=3600)) == [1]

@@ -30,6 +30,7 @@ def test_a_number_of_days_is_not_taken_for_seconds(cluster: phantom.Cluster, nam
 
     with pytest.raises(phantom.JobFailed, match="is in seconds"):
         ask(1)
+    assert ask(300) == []
     assert ask(86400) == ([1] if use == "window" else [1, 2])
 
 

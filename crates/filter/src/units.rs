@@ -1,6 +1,6 @@
 //! Keeps a length of time from meeting a number that is in another unit.
 
-use phantom_format::columns::windows::FEWEST_SECONDS;
+use phantom_format::columns::windows::may_be_days;
 use phantom_format::columns::{Column, Field, time};
 
 use crate::error::Error;
@@ -48,7 +48,11 @@ pub fn seconds_beside_days<'a>(operands: [&'a Operand; 2], fields: &[Field]) -> 
     else {
         return None;
     };
-    let is_small = matches!(literal, Literal::Int(number) if (1..FEWEST_SECONDS.into()).contains(&number.unsigned_abs()));
+    let is_small = match *literal {
+        Literal::Int(number) => u64::try_from(number.unsigned_abs()).is_ok_and(may_be_days),
+        Literal::Float(number, ..) => number.fract() == 0.0 && may_be_days(number.abs() as u64),
+        _ => false,
+    };
     (is_small && field_named(name, fields).ok()?.unit.as_deref() == Some(SECONDS)).then_some(name)
 }
 

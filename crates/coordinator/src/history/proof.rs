@@ -55,8 +55,9 @@ impl History {
     /// Fails while nodes of another cluster show that this catalogue has taken the place of theirs.
     pub fn check_not_lost(&self, root: &Root, lists_nothing: bool) -> Result<()> {
         let strangers = self.strangers.machines();
-        let is_outnumbered = self.own_machines() < strangers.max(self.setting.copies);
-        let is_theirs = strangers > 0 && (self.awaits_init || is_outnumbered);
+        // This is asked after every event, and counting takes a step for each node.
+        let is_outnumbered = || self.own_machines() < strangers.max(self.setting.copies);
+        let is_theirs = strangers > 0 && (self.awaits_init || is_outnumbered());
         let is_younger = self.strangers.are_older_than(root.milestones().first_use);
         let state = match lists_nothing {
             true if is_theirs || is_younger => "is blank, and the nodes that call belong to another",

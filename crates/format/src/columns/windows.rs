@@ -5,8 +5,11 @@
 
 use super::{Kind, time};
 
-/// A bare number below this may be meant as days, beside times that are whole days apart. From here on it is seconds.
-pub const FEWEST_SECONDS: u64 = 3600;
+/// Whether a bare `number` may be meant as days, beside times that are whole days apart. An hour or more is seconds, and so is any
+/// multiple of five minutes.
+pub fn may_be_days(number: u64) -> bool {
+    number < 3600 && !number.is_multiple_of(300)
+}
 
 /// How many of some times may be dates, and how many are not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -38,7 +41,7 @@ impl Census {
 
     /// Whether a job's times of some `kind` need to be counted, for a `window` as it is written.
     pub fn is_needed(kind: Kind, window: u64) -> bool {
-        window > 0 && (kind == Kind::Int || (kind == Kind::Timestamp && window < FEWEST_SECONDS))
+        window > 0 && (kind == Kind::Int || (kind == Kind::Timestamp && may_be_days(window)))
     }
 
     /// Fails if the times are dates: most of some integers, or all of some timestamps.

@@ -272,11 +272,13 @@ impl Records {
     fn unquoted(&mut self, from: usize, escape: Option<Escape>) -> Result<usize, Error> {
         let Syntax { delimiter, quote, .. } = self.syntax;
         let ends = |byte: u8| byte == delimiter || (delimiter == b' ' && byte.is_ascii_whitespace());
+        let has_quotes = escape.is_some_and(|escape| escape.is_beside_quotes);
         let escape = escape.map(|escape| escape.byte);
         let mut read = self.skip(from, |byte| !ends(byte) && Some(byte) != escape);
         let mut written = read;
-        // Spark's files have a bare backslash as text, and they have quotes and no tabs.
-        let is_as_postgres = escape == Some(b'\\') && (delimiter == b'\t' || quote.is_none());
+        // Spark's files have a bare backslash as text, and they have quotes or no tabs.
+        let is_as_postgres =
+            escape == Some(b'\\') && ((delimiter == b'\t' && !has_quotes) || quote.is_none());
         let mut last_control = from;
         let is_escaped_null = is_as_postgres && self.text[from..].starts_with(br"\\N");
         while let Some(&byte) = self.text.get(read).filter(|&&byte| !ends(byte)) {

@@ -49,7 +49,7 @@ pub fn survey(
         compression: Compression::of(file, weight)?,
         delimiter: b',',
         quote,
-        escape: escape.map(|byte| Escape { byte, is_only_in_quotes: is_by_spark }),
+        escape: escape.map(|byte| Escape { byte, is_only_in_quotes: is_by_spark, is_beside_quotes: false }),
         comment: marks.comment.unwrap_or(Some(b'#')),
         is_comment_given: marks.comment.is_some(),
     };
@@ -63,8 +63,12 @@ pub fn survey(
     let mut samples = surveyor.sample(start)?;
     if marks.escape.is_none() && samples.as_ref().is_some_and(|samples| samples.needs_escape) {
         // It is malformed by RFC 4180. If it is sound as Spark writes, it can mean nothing else.
-        surveyor.syntax.escape = Some(Escape { byte: b'\\', is_only_in_quotes: true });
+        surveyor.syntax.escape =
+            Some(Escape { byte: b'\\', is_only_in_quotes: true, is_beside_quotes: true });
         samples = surveyor.sample(start)?;
+    }
+    if let Some(escape) = &mut surveyor.syntax.escape {
+        escape.is_beside_quotes |= samples.as_ref().is_some_and(|samples| samples.saw_quotes);
     }
     let survey = samples.map(|samples| surveyor.conclude(samples, &preface)).transpose()?;
     let notation = reading.text.notation;
@@ -302,6 +306,8 @@ struct Sampler<'a> {
     /// Whether a field had no quotes, and whether such a field was NULL or R's `NA`.
     saw_bare_field: bool,
     saw_bare_null: bool,
+    /// Whether a field had quotes.
+    saw_quotes: bool,
     /// For each column, whether it had `""`.
     saw_quoted_empty: Vec<bool>,
     /// Whether a malformed record had a backslash before a quote.
@@ -341,6 +347,7 @@ impl<'a> Sampler<'a> {
             saw_needed_quotes: false,
             saw_bare_field: false,
             saw_bare_null: false,
+            saw_quotes: records.cells().any(|cell| cell.quoted),
             saw_quoted_empty: vec![false; records.len()],
             has_seen_all: false,
             needs_escape: records.has_escaped_quote && records.last_line > records.start,
@@ -412,6 +419,7 @@ impl<'a> Sampler<'a> {
         for ((column, cell), &notation) in self.columns.iter_mut().zip(records.cells()).zip(&self.notations) {
             let is_null = self.nulls.has(cell);
             self.saw_bare_field |= !cell.quoted;
+            self.saw_quotes |= cell.quoted;
             self.saw_bare_null |= !cell.quoted && (is_null || cell.text == b"NA");
             if !is_null {
                 column.add(cell.text, notation);

@@ -25,6 +25,9 @@ pub struct Escape {
     pub byte: u8,
     /// Spark escapes only within quotes, and MySQL, Postgres and Redshift outside them too.
     pub is_only_in_quotes: bool,
+    /// Whether the file's samples have a field in quotes, which Postgres' text never has.
+    #[serde(default)]
+    pub is_beside_quotes: bool,
 }
 
 /// How the way back differs from a row that stands for an edge both ways.
