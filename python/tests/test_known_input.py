@@ -11,7 +11,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from deltalake import write_deltalake
-from known_issues import column, may_be_refused, must_not_fail_with
+from known_issues import column, known_issue, may_be_refused, must_not_fail_with
 
 import phantom
 
