@@ -77,7 +77,9 @@ async fn init(nodes: usize, target: &Target, console: &Console) -> Result<()> {
         let status = client.status().await?;
         let joined =
             status.nodes.iter().filter(|it| it.state != ProcessState::Down && !it.process.spot).count();
-        if joined >= nodes || status.waiting.as_deref() != Some(AWAITS_INIT) {
+        // A leader that waits for another reason, such as an older node that has called, may come to wait for this again.
+        let is_needless = status.waiting.is_none_or(|reason| nodes == 1 && reason != AWAITS_INIT);
+        if joined >= nodes || is_needless {
             break;
         }
         if told.replace(joined) != Some(joined) {

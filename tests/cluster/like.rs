@@ -49,7 +49,8 @@ fn a_night_that_keeps_a_placement_has_right_answers_and_needs_nothing_of_the_old
 fn a_sliding_window_skips_its_old_days_through_the_loss_of_a_machine_and_of_the_last_night() -> Result<()> {
     let fixture = Fixture::start("--nodes 4 --threads 1")?;
     let mut sizes = Vec::new();
-    for day in 0..6 {
+    // The first night's segment stays half alive, so all that has been read before is inherited.
+    for day in 0..9 {
         let row = |row: u64| format!("a{},a{},{}\n", row % 500 + 40 * day, row * row % 503, row % 90);
         let text = format!("src,dst,amount\n{}", String::from_iter((0..3000).map(row)));
         sizes.push(text.len());
@@ -62,14 +63,14 @@ fn a_sliding_window_skips_its_old_days_through_the_loss_of_a_machine_and_of_the_
         let table = |words: &str| {
             let command = fixture.command(&format!("{words} --edge-columns amount --edge-where"));
             command
-                .arg(format!("day >= {night} AND day < {}", night + 3))
+                .arg(format!("day >= {night} AND day < {}", night + 6))
                 .path("--edges", fixture.path("payments"))
         };
         if night == 2 {
             fixture.cluster.status()?.nodes[1].signal("KILL")?;
         }
         let graph = table(&format!("load night-{} --like night-{night}", night + 1)).json::<Json>()?;
-        let skipped: usize = sizes[night..night + 2].iter().filter(|_| night > 0).sum();
+        let skipped: usize = sizes[night..night + 5].iter().filter(|_| night > 0).sum();
         assert_eq!(graph["reused"]["input_bytes"], skipped, "{graph}");
         if night > 0 {
             fixture.command(&format!("rm --graph night-{night}")).succeed()?;

@@ -197,7 +197,11 @@ impl Rig {
             let layout = Arc::new(Layout::build(&assignment, rank, held, shape.mirroring, &workers).unwrap());
             Node { shards: mine, layout, workers, payments: None }
         };
-        let reference = Graph::from_edges(&[], edges).with_column("bucket", |id| Value::Int(bucket(int(id))));
+        // A layout knows of no repeats, so the reference is given none, or it would say that rows are missing.
+        let ends = Vec::from_iter(edges.iter().flat_map(|&(src, dst)| [src, dst]).collect::<BTreeSet<_>>());
+        let distinct = BTreeSet::from_iter(edges.iter().copied().filter(|(src, dst)| src != dst));
+        let reference = Graph::from_edges(&ends, &Vec::from_iter(distinct))
+            .with_column("bucket", |id| Value::Int(bucket(int(id))));
         Self {
             shape,
             withdrawal: Withdrawal::default(),

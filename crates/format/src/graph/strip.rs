@@ -128,6 +128,13 @@ impl Strip {
         Self::pack(&links)
     }
 
+    /// Whether its links ascend, as they must to be packed again.
+    pub(crate) fn is_in_order(&self) -> bool {
+        let mut links = Vec::with_capacity(self.links);
+        self.visit(|batch| links.extend(batch.iter().map(|(row, column, _)| (row, column))));
+        links.is_sorted_by(|a, b| a < b)
+    }
+
     /// Whether some link has the same index in its row and its column.
     pub(crate) fn meets_diagonal(&self) -> bool {
         self.meets_diagonal

@@ -100,6 +100,7 @@ impl Topology {
         if !whole.strips(whole.shard).iter().any(Strip::meets_diagonal) {
             return Ok(whole);
         }
+        ensure(whole.strips(whole.shard).iter().all(Strip::is_in_order), "a block's links are out of order")?;
         let mut loops = Vec::new();
         let mut edge = 0;
         let block = |other: ShardId| {

@@ -57,6 +57,12 @@ impl Object {
         let Self { bucket, key } = self.clone();
         match wait(async move { bucket.delete(&key, Some(&tag)).await })? {
             Err(error) if error.to_string().contains("501 Not Implemented") => self.delete(),
+            // Some servers say so of an object that has gone, as it has if the reply to a first try was lost.
+            Err(error)
+                if error.to_string().contains("412 Precondition") && self.clone().head()?.is_none() =>
+            {
+                Ok(())
+            }
             outcome => unless_missing(self.cloud(), outcome).map(drop),
         }
     }
