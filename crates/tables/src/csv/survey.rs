@@ -274,6 +274,11 @@ impl<'a> Surveyor<'a> {
     }
 }
 
+/// Postgres' `\\N` counts as quoted too, since it is no NULL.
+fn has_quotes(cell: Cell) -> bool {
+    cell.quoted && cell.text != br"\N"
+}
+
 /// A file's first record, which may be its header.
 #[derive(Default)]
 struct First {
@@ -347,7 +352,7 @@ impl<'a> Sampler<'a> {
             saw_needed_quotes: false,
             saw_bare_field: false,
             saw_bare_null: false,
-            saw_quotes: records.cells().any(|cell| cell.quoted),
+            saw_quotes: records.cells().any(has_quotes),
             saw_quoted_empty: vec![false; records.len()],
             has_seen_all: false,
             needs_escape: records.has_escaped_quote && records.last_line > records.start,
@@ -419,7 +424,7 @@ impl<'a> Sampler<'a> {
         for ((column, cell), &notation) in self.columns.iter_mut().zip(records.cells()).zip(&self.notations) {
             let is_null = self.nulls.has(cell);
             self.saw_bare_field |= !cell.quoted;
-            self.saw_quotes |= cell.quoted;
+            self.saw_quotes |= has_quotes(cell);
             self.saw_bare_null |= !cell.quoted && (is_null || cell.text == b"NA");
             if !is_null {
                 column.add(cell.text, notation);
