@@ -181,6 +181,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [After a restore, a cut let a drain leave kept data with one copy](bugs/cut-leaves-unlisted-data-one-copy.md)
 - [A listing that was cut short was taken for the whole folder](bugs/cut-listing-taken-for-whole.md)
 - [`--top` and `edges` failed while each side of a cut had both copies of some shard](bugs/cut-through-partners-stops-queries.md)
+- [A damaged block could abort the node that left out its self-loops](bugs/damaged-block-is-packed-again.md)
 - [The default quota counted room that only one rack had](bugs/default-quota-counts-one-racks-room.md)
 - [Downloads and exports rounded a decimal's places](bugs/download-rounds-places.md)
 - [Many downloads at once from small nodes failed each other](bugs/downloads-evict-each-other.md)
@@ -204,6 +205,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [Rows under a hidden name were left out in silence](bugs/hidden-rows-passed-over.md)
 - [Hive's old dates are shifted](bugs/hive-calendar-shifts-dates.md)
 - [A load `--like` another kept that one's dead rows, past quotas and estimates](bugs/inherited-segments-keep-dead-rows.md)
+- [`catalogue init --nodes N` founded a cluster with fewer nodes](bugs/init-founds-without-its-nodes.md)
 - [Jobs from before grants outlived `revoke`](bugs/jobs-from-before-upgrade-ignore-grants.md)
 - [A node that was behind did nothing but answer keep-alives](bugs/keep-alives-swamp-a-slow-node.md)
 - [The cluster went on without a forgotten write that its keepers had, and stopped when the only node with its stamp returned](bugs/keepers-name-their-last-write.md)
@@ -218,6 +220,7 @@ One file for each: how it showed, its cause, its fix and its test, what the fix 
 - [A load credited a rotten copy on a spare, and stored the spare's splits again](bugs/like-credited-rotten-copy-on-spare.md)
 - [A long decimal is rounded twice beside a 32-bit float](bugs/long-decimal-rounded-twice.md)
 - [One lost reply fails a write to an object store](bugs/lost-reply-fails-upload.md)
+- [One lost reply to the removal of `_SUCCESS` failed an export](bugs/lost-reply-to-removal.md)
 - [A table of many small files cost more than its bytes](bugs/many-files-many-objects.md)
 - [A number of 16 or 17 digits with over eight places was rounded](bugs/many-places-are-rounded.md)
 - [Counts of rows count neighbours if the load merged the rows](bugs/merged-rows-count-as-one.md)

@@ -511,3 +511,21 @@ which is the changelog's step. Every stored and fresh row is still compared.
 `keepers_that_were_let_in_before_the_loss_was_noticed_still_give_the_write_back` lost its batch on seed 4, after other mends had moved the timing. The scenario takes the batch's stamp from the three keepers of five nodes, on the premise that another node has it.
 On that seed the keepers alone had confirmed it, so the scenario erased every witness, which is [beyond the assumption about disks](bugs/voters-beyond-assumptions.md).
 It now lets the world run until another node has the stamp. That takes no step where the premise held, and the seeds, the fault and the assertion are the same.
+
+## With the shared connection and the mends beside it
+
+Someone who wrote none of these changes read each.
+
+| test | verdict |
+|---|---|
+| The simulation's `links.rs` breaks the connections of calls, where it waited for idle ones to expire | As strict |
+| Simulated connections with their own bandwidth have a send buffer of 32 KiB | The same assertions, but **a kinder model** for `silences.rs` and `loading.rs`. Real sockets can queue far more ahead of a ping |
+| The coordinator's rig answers the probes that the leader orders | Acceptable, since `busy.rs` has unanswered ones. `a_late_probe…` now has a probe that succeeds and later fails, and lacks the case of a missing one |
+| A job that gets nodes killed is blamed at the third kill, and not the first | Weaker than the expected failure that it replaces, and exact for the new rule |
+| The tests of racks at a cluster's founding | Stricter |
+| Scratch files count against nobody's quota, where an expected failure charged their user | **Another promise.** Nothing shows that a real node reports them |
+| The harness of loads compares links where a shard has self-loops; a refused `rerun` fails | As strict, but loops are only counted |
+| The set-up of `keepers_lack_the_stamp`, and `--type amount=float` for the fixture of 0.2.0 | As strict |
+
+Three were changed afterwards, and nobody else has read them. Two tests in `inheriting.rs` expected a segment that is mostly dead to be inherited, which was the bug. For the same reason the sliding window in `tests/cluster/like.rs` has six days and not three, and still expects all that was read before to be skipped.
+The rig of passes gives the reference the distinct edges that its layouts have.

@@ -14,3 +14,5 @@ Refusing every such file on a root's file system would have refused the input of
 **Cost.** One more call on each such file. Only a load of files with several names lists the roots, and waits if one hangs. A root with over a million names is taken to hold them.
 
 **What is left.** A link that is made after the load, or lies in a root that is added after it, is like a copy: whoever put it there has published the file.
+
+**Attempt to break it.** An independent test found that a link in a volume which is mounted below a load root is not seen, since the search leaves out a folder on another device with all below it. That is open, and has no test.

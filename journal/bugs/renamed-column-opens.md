@@ -16,3 +16,5 @@ The check of load roots goes only by the names in `--except`. Otherwise one gran
 
 **Cost.** A field in the record, which counts in the giver's limit on grants. A harmless new column needs the grant to be given again, and one that is given before any matching snapshot opens no column at all.
 A column that takes an open one's name is open.
+
+**Attempt to break it.** An independent test found no way through. It noted that giving a grant again, even to close one more column, opens all that have come since, and that no command lists them. With 1,900 columns, the 75th such grant passed the limit on the size of grants.

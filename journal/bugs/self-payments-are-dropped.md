@@ -17,3 +17,5 @@ A pass that gives values to a layout's edges hides their rows (`edge_values/loop
 **Test.** `python/tests/test_self_payments.py` holds sweeps, timelines and neighbourhoods against the reference and DuckDB, on a snapshot with an inherited segment.
 
 **Cost.** A shard's own block is packed again whenever it is laid out, if it has a self-loop, and a node may then cache two numberings of its edges. Neither was measured. Snapshots of earlier releases still lack the rows.
+
+**Attempt to break it.** In an independent test 195 jobs on each of three graphs agreed with the reference. It noted that `--undirected` stores such a payment twice, while an `nx.Graph` stores it once.
