@@ -26,7 +26,8 @@ def test_a_joined_table_has_every_vertex_and_each_jobs_columns(name_of, tmp_path
         [(name_of(i), i * 37 % 100 / 100, f"{i:04}" * 9000) for i in range(300, 5200)],
         columns=["id", "risk", "notes"],
     )
-    with phantom.local(nodes=2, threads=2) as cluster:
+    # A joined table's row groups grow with a node's memory, so that must not depend on the host.
+    with phantom.local(nodes=2, threads=2, memory="256MiB") as cluster:
         graph = cluster.load("g", edges, vertices)
         batch = graph.submit(JOBS)
         batch.export(tmp_path / "features", join=True, with_columns=["risk", "notes"])
