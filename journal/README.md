@@ -143,7 +143,7 @@ One file for each decision: the problem, the options with their numbers, the cho
 - [A reference that can be believed](reference.md)
 - [Checking every answer at the real size](lifted-graph.md), and [rehearsing that size](real-size.md)
 - [Where the time of a night goes](where-the-time-goes.md), phase by phase and beside the limit
-- [Adding machines](adding-machines.md), [how many a night needs](how-many-machines.md), and [a thousand nodes](thousand-nodes.md), on which no job ended
+- [Adding machines](adding-machines.md), [how many a night needs](how-many-machines.md), [a thousand nodes](thousand-nodes.md) on which no job ended, and [the nights on 300 and 1,000 nodes that did end](hundreds-of-machines.md)
 - [What held the nights' higher peaks](what-holds-the-peak.md)
 - [The builds between 0.1.0 and 0.2.0](builds-before-0.2.md), with their upgrade steps
 - [The baseline](baseline.md), and [what the mends cost a night](cost-of-the-mends.md)

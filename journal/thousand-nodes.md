@@ -3,7 +3,7 @@
 **Does the night end rightly on 1,000 nodes that are spread over separate machines, with TLS and one machine lost?** It last ran before release 0.1, and 45 of its answers were never checked.
 On one host the scheduler uses only 32 of the nodes, and the graph must be a hundredth of the size. We have 27 core-hours, and the 5e9 edges took 38 then, so we run 1e9 edges, the low end of the brief's range, on 64 machines of 2 cores.
 
-**It does not.** Two attempts loaded the graph, and neither ended a job. No answer was wrong, since none was given. On one host the same script does end, with every answer right.
+**It did not,** though [a later build does](hundreds-of-machines.md). Two attempts loaded the graph, and neither ended a job. No answer was wrong, since none was given. On one host the same script does end, with every answer right.
 
 ## The rehearsal, and a cheaper handshake
 
